@@ -1,6 +1,9 @@
 package entry
 
-import "encoding/binary"
+import (
+	"bytes"
+	"encoding/binary"
+)
 
 // A command and the accounts service can extend one account at the same moment, and only the later Expires then holds. So each
 // of the two also keeps a tally: all the seconds that it has added, and the other's that it knew of. What the later one missed is added on reading.
@@ -15,52 +18,82 @@ const (
 
 func (by Extender) other() Extender { return ByCommands + ByService - by }
 
-func (s Cells) tally(by Extender) (stamp, added, known uint64) {
+// A gain is by how many seconds an Extender has moved the expiry on: those that it added,
+// and those that it skipped because it found the account expired.
+type gain struct{ added, skipped uint64 }
+
+func (g gain) since(known gain) gain {
+	return gain{g.added - min(g.added, known.added), g.skipped - min(g.skipped, known.skipped)}
+}
+
+// tally returns an Extender's own gain, and the other's as it knew that.
+func (s Cells) tally(by Extender) (stamp uint64, own, known gain) {
 	c, _ := s.Get(Field(by))
-	added, n := binary.Uvarint(c.Value)
-	known, _ = binary.Uvarint(c.Value[max(n, 0):])
-	return c.Stamp, added, known
+	readUvarints(c.Value, &own.added, &known.added, &own.skipped, &known.skipped)
+	return c.Stamp, own, known
 }
 
-// Extension returns the cells to write for a new expiry that adds so many seconds to the row's.
+// Extension returns the cells to write for a new expiry that adds so many seconds to the row's, or to now if that has passed.
 func (s Cells) Extension(by Extender, expiry Cell, seconds uint64) []Cell {
-	_, added, _ := s.tally(by)
+	_, own, _ := s.tally(by)
 	_, known, _ := s.tally(by.other())
+	if old, ok := s.Get(Expires); ok {
+		to := number(expiry.Value)
+		own.skipped += to - min(to, s.mended(old)+seconds)
+	}
 	expiry.Stamp += (expiry.Stamp + uint64(by)) % 2 // the two never share a stamp, so that says whose the expiry is
-	return append(s.Increase(expiry, seconds), Cell{Field(by), expiry.Stamp, binary.AppendUvarint(binary.AppendUvarint(nil, added+seconds), known)})
+	return append(s.Increase(expiry, seconds), Cell{Field(by), expiry.Stamp, uvarints(own.added+seconds, known.added, own.skipped, known.skipped)})
 }
 
-// overruled has the stamp of the expiry's latest setting, and each Extender's seconds as that knew them (uvarints).
+// overruled has the stamp of the expiry's latest setting, and the seconds that it knew each Extender to have added.
 const overruled = firstTrace + 4
 
 // overruling returns that cell for a setting, unless there is no extension to overrule.
 func (s Cells) overruling(stamp uint64) []Cell {
 	_, commands, _ := s.tally(ByCommands)
 	_, service, _ := s.tally(ByService)
-	if commands+service == 0 {
+	if commands.added+service.added == 0 {
 		return nil
 	}
-	return []Cell{{overruled, stamp, binary.AppendUvarint(binary.AppendUvarint(nil, commands), service)}}
+	return []Cell{{overruled, stamp, uvarints(commands.added, service.added)}}
 }
 
 // addedSince returns the seconds that the setting with this stamp did not know of, if it has said which it knew.
 func (s Cells) addedSince(setting uint64) (seconds uint64, ok bool) {
+	var ofCommands, ofService gain
 	c, ok := s.Get(overruled)
-	for by := ByCommands; by <= ByService; by++ {
-		known, n := binary.Uvarint(c.Value)
-		_, added, _ := s.tally(by)
-		seconds, c.Value = seconds+added-min(added, known), c.Value[max(n, 0):]
-	}
-	return seconds, ok && c.Stamp == setting
+	readUvarints(c.Value, &ofCommands.added, &ofService.added)
+	_, commands, _ := s.tally(ByCommands)
+	_, service, _ := s.tally(ByService)
+	return commands.since(ofCommands).added + service.since(ofService).added, ok && c.Stamp == setting
 }
 
-// missedBy returns the seconds that an expiry with this stamp lacks. One that was set outright lacks none.
-func (s Cells) missedBy(expiry uint64) uint64 {
+// missedBy returns the other's seconds that an expiry with this stamp did not know of, and how many of those
+// it lacks. The rest lie in time that it skipped. One that was set outright misses none.
+func (s Cells) missedBy(expiry uint64) (missed, lacking uint64) {
 	for by := ByCommands; by <= ByService && expiry > Issued; by++ {
-		if stamp, _, known := s.tally(by); stamp == expiry {
-			_, added, _ := s.tally(by.other())
-			return added - min(added, known)
+		if stamp, own, known := s.tally(by); stamp == expiry {
+			_, other, knownToOther := s.tally(by.other())
+			own, other = own.since(knownToOther), other.since(known)
+			reach := other.added + other.skipped
+			return other.added, min(other.added, reach-min(reach, own.skipped))
 		}
 	}
-	return 0
+	return 0, 0
+}
+
+// uvarints leaves out any zeros at the end, as readUvarints expects.
+func uvarints(numbers ...uint64) (value []byte) {
+	for _, n := range numbers {
+		value = binary.AppendUvarint(value, n)
+	}
+	return bytes.TrimRight(value, "\x00")
+}
+
+func readUvarints(value []byte, into ...*uint64) {
+	for _, number := range into {
+		var n int
+		*number, n = binary.Uvarint(value)
+		value = value[max(n, 0):]
+	}
 }

@@ -38,3 +38,28 @@ func TestAnExtensionThatWasOverruledStaysSo(t *testing.T) {
 		t.Errorf("the expiry is %d, want 1040", got)
 	}
 }
+
+func TestAnExtensionFromAnOldViewGivesNoUsedTimeAgain(t *testing.T) {
+	expiry := func(row Cells) int64 { return row.Apply(fleet.Account{}, 0).Expires.Unix() }
+	cell := func(stamp, unix int64) Cell {
+		return Cell{Expires, uint64(stamp), Term(fleet.Account{Expires: time.Unix(unix, 0)}, Expires)}
+	}
+	extend := func(row Cells, by Extender, now, seconds int64) Cells {
+		return row.Merge(NewCells(row.Extension(by, cell(now, max(expiry(row), now)+seconds), uint64(seconds))...))
+	}
+	issued := NewCells(cell(Issued, 1000))
+	paid := extend(extend(issued, ByService, 990, 100), ByService, 1150, 100) // until 1250
+	for why, c := range map[string]struct {
+		shop     Cells
+		at, want int64
+	}{
+		"within the paid time":     {paid, 1200, 1257},
+		"after the paid time":      {paid, 1300, 1307},
+		"before a further payment": {extend(paid, ByService, 1240, 100), 1200, 1357},
+	} {
+		row := c.shop.Merge(extend(issued, ByCommands, c.at, 7))
+		if next := extend(row, ByService, c.want-2, 1); expiry(row) != c.want || expiry(next) != c.want+1 {
+			t.Errorf("%s, the expiry is %d and then %d, want %d", why, expiry(row), expiry(next), c.want)
+		}
+	}
+}

@@ -54,20 +54,20 @@ func (s Cells) Increase(sum Cell, more uint64) []Cell {
 // mended returns the value of an expiry's or a quota's cell. If that is an increase which
 // missed a setting, it is that setting with the increases that the setting missed.
 func (s Cells) mended(c Cell) uint64 {
-	from, more := number(c.Value), uint64(0)
+	var missed, lacking uint64
 	if c.Field == Expires {
-		more = s.missedBy(c.Stamp)
+		missed, lacking = s.missedBy(c.Stamp)
 	}
 	setting, increase, _ := tracesOf(c.Field)
 	increasedAt, all, basis := s.trace(increase)
 	if increasedAt != c.Stamp {
-		return raised(from, more)
+		return raised(number(c.Value), lacking)
 	}
 	setAt, known, value := s.trace(setting)
 	if knew, _ := binary.Uvarint(basis); setAt <= knew {
-		return raised(from, more)
+		return raised(number(c.Value), lacking)
 	}
-	from, more = number(value), more+all-min(all, known)
+	from, more := number(value), missed+all-min(all, known)
 	if c.Field == Expires && from != 0 {
 		from = max(from, c.Stamp*fleet.RevisionStep/uint64(time.Second)) // an extension of one that has passed counts from its own time
 		if seconds, ok := s.addedSince(setAt); ok {
