@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -69,6 +70,13 @@ holds, unless it was seized. The name and the address can be given to a new node
 		Example: "  larchway node retire mynet --name r1",
 	}, func() fleet.State { return fleet.Retired })
 	seized := cmd.Flags().Bool("seized", false, "its keys are in the wrong hands, so the use that an exit has counted is void; it may be retired already")
+	cmd.Flags().Uint16("id", 0, "with --seized, which node is meant if several have had the name")
+	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error {
+		if cmd.Flags().Changed("id") && !*seized {
+			return errors.New("--id needs --seized")
+		}
+		return nil
+	}
 	cmd.PostRunE = func(cmd *cobra.Command, _ []string) error {
 		if offline, _ := cmd.Flags().GetBool("offline"); offline || !*seized {
 			return nil
@@ -92,7 +100,8 @@ func stateCommand(cmd *cobra.Command, wanted func() fleet.State) *cobra.Command 
 		written := writesMirror(a)
 		change := func() error { return a.SetState(*name, wanted()) }
 		if seized, _ := cmd.Flags().GetBool("seized"); seized { // only "node retire" has the flag
-			change = func() error { return a.MarkSeized(*name) }
+			id, _ := cmd.Flags().GetUint16("id")
+			change = func() error { return a.MarkSeized(*name, fleet.NodeID(id)) }
 		}
 		if err := change(); err != nil {
 			return err

@@ -33,7 +33,7 @@ func (a *Registrar) amend(users []User, edit func(*fleet.Account), complete func
 			after := before
 			edit(&after)
 			err := after.Validate()
-			if !checked[after.Pool] {
+			if after.Pool != before.Pool && !checked[after.Pool] {
 				checked[after.Pool], err = true, errors.Join(err, a.checkServed(a.rosterOf(), after))
 			}
 			if err != nil {

@@ -3,6 +3,7 @@ package authority
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"larchway.example/larchway/internal/fleet"
 )
@@ -29,21 +30,39 @@ func (a *Authority) Reoccupy(name string) error {
 	return a.SetState(name, fleet.Active)
 }
 
-// MarkSeized says of the last node with a name that its keys are in the wrong hands, and retires it if it is in service.
-func (a *Authority) MarkSeized(name string) error {
-	if _, unknown := a.Node(name); unknown == nil {
+// MarkSeized says of a node that its keys are in the wrong hands, and retires it if it is in service.
+// The id may be zero, unless several nodes have had the name.
+func (a *Authority) MarkSeized(name string, id fleet.NodeID) error {
+	n, err := a.everNamed(name, id)
+	if err != nil {
+		return err
+	} else if n.State != fleet.Retired {
 		if err := a.SetState(name, fleet.Retired); err != nil {
 			return err
 		}
+		return a.MarkSeized(name, n.ID)
 	}
-	for _, n := range slices.Backward(a.nodes) {
-		if n.Name == name {
-			n = n.clone()
-			n.Seized = true
-			return a.commit(n)
+	n = n.clone()
+	n.Seized = true
+	return a.commit(n)
+}
+
+func (a *Authority) everNamed(name string, id fleet.NodeID) (found *Node, _ error) {
+	var choices []string
+	for _, n := range a.nodes {
+		if n.Name == name && (id == 0 || n.ID == id) {
+			found, choices = n, append(choices, fmt.Sprintf("--id %d for the %s %s at %s", n.ID, n.State, n.Role, n.Addr))
 		}
 	}
-	return fmt.Errorf("no node is named %q; \"larchway node list %s\" shows them", name, a.dir)
+	switch {
+	case len(choices) > 1:
+		return nil, fmt.Errorf("several nodes have had the name %q, so say which was seized: %s", name, strings.Join(choices, ", or "))
+	case found == nil && id != 0:
+		return nil, fmt.Errorf("no node named %q has the id %d", name, id)
+	case found == nil:
+		return nil, fmt.Errorf("no node is named %q; \"larchway node list %s\" shows them", name, a.dir)
+	}
+	return found, nil
 }
 
 func (a *Authority) setState(name string, state fleet.State, vacating bool) error {

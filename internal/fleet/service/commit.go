@@ -141,6 +141,7 @@ func (s *Service) commit(st state, lease *lease, batch []*job) (order directory.
 		if err != nil {
 			return err
 		}
+		shareCells(tx, registrar)
 		w := &Work{Registrar: registrar, Tx: tx}
 		revoked := map[string]bool{"": false} // read outside Gather, or each batch would send those rows to the exits
 		for _, j := range batch {
@@ -169,6 +170,16 @@ func (s *Service) commit(st state, lease *lease, batch []*job) (order directory.
 		s.unwritten.CompareAndSwap(false, !errors.Is(err, logdb.ErrNewLife) && !errors.Is(err, errLeased))
 	}
 	return order, err
+}
+
+// shareCells lets every instance issue accounts that only cells will serve, once one instance gives those out.
+func shareCells(tx *logdb.Tx, r *authority.Registrar) {
+	const cellsNote = "cells"
+	if tx.Note(cellsNote) != nil {
+		r.HasCells = true
+	} else if r.HasCells {
+		tx.SetNote(cellsNote, []byte{1})
+	}
 }
 
 // confirm looks at the database again once the exits have the batch. If that has been replaced
