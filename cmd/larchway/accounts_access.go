@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -8,7 +9,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"larchway.example/larchway/internal/base/statefile"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/fleet/entry"
@@ -57,7 +57,7 @@ The accounts that it issues go on working after it has expired or been revoked.`
 		} else if _, err := os.Lstat(*out); err == nil {
 			return fmt.Errorf("%s exists already", *out)
 		}
-		err = a.NewServiceKey(*name, expiry, func(k *authority.ServiceKey) error { return statefile.Save(*out, authority.ServiceKeyVersion, k) })
+		err = a.NewServiceKey(*name, expiry, *out)
 		if err == nil {
 			fmt.Fprintf(cmd.ErrOrStderr(), "Wrote %s, which expires on %s.\n", *out, expiry.UTC().Format(time.DateOnly))
 		}
@@ -111,10 +111,15 @@ key, so no customer is cut off. If the key was stolen, that includes what the th
 	return onFolder(cmd, func(cmd *cobra.Command) error {
 		// The exits get the new signatures before they refuse the old. The last round takes in what the key signed meanwhile.
 		adopt := func(a *authority.Authority, _ entry.Table, key authority.Access) error { return a.Adopt(key) }
+		var last contact
+		note := func(_ *cobra.Command, c contact) error { last = c; return nil }
 		for _, step := range []folderWork{eachNamed(entry.Keys, name, adopt), eachNamed(entry.Keys, name, (*authority.Authority).RevokeAccess), eachNamed(entry.Keys, name, adopt)} {
-			if err := changeAndPublish(cmd, askNothing, step); err != nil {
+			if err := changeAndPublish(cmd, note, step); err != nil {
 				return fmt.Errorf("the key may still work, so run this again: %w", err)
 			}
+		}
+		if last.service && !last.quorum {
+			return errors.New("the key is revoked, but no more than half of the exits answer, so its latest changes may be missing: run this again within a day, once more do")
 		}
 		fmt.Fprintf(cmd.ErrOrStderr(), "Revoked the key %q.\n", *name)
 		return nil

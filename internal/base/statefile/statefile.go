@@ -31,6 +31,11 @@ type envelope struct {
 // Save replaces path with v as JSON, marked with the format's version (1 or more).
 func Save(path string, version int, v any) error { return save(path, version, v, Write) }
 
+// SaveWith is Save by WriteWith.
+func SaveWith(path string, version int, v any, commit func() error) error {
+	return save(path, version, v, func(path string, data []byte) error { return WriteWith(path, data, commit) })
+}
+
 // Update is Save for a file that exists and may be another user's. It keeps its
 // owner and mode, and any link to it.
 func Update(path string, version int, v any) error {

@@ -71,28 +71,36 @@ func OpenServiceKey(path string) (*Mandate, error) {
 	return &Mandate{r, identity, k.Exits}, nil
 }
 
-// NewServiceKey issues a ServiceKey, and gives it to store. The key is not logged if that fails.
-func (a *Authority) NewServiceKey(name string, expires time.Time, store func(*ServiceKey) error) error {
+// NewServiceKey writes a ServiceKey to a file, which appears only once the key is logged and so can be revoked.
+func (a *Authority) NewServiceKey(name string, expires time.Time, out string) error {
 	if err := (fleet.Account{Expires: expires}).Validate(); err != nil || expires.IsZero() {
 		return cmp.Or(err, errors.New("a key must expire"))
 	} else if len(a.ExitRecords()) == 0 {
 		return errors.New(`the network has no exit that the service could call: add one first, with "larchway node add"`)
 	}
-	return a.update(func(tx *logdb.Tx) (err error) {
-		var number uint16
+	var number uint16
+	err := a.view(func(tx *logdb.Tx) error {
 		for number == 0 || len(tx.Row(entry.Keys, uint64(number))) > 0 {
 			number = binary.BigEndian.Uint16(new(randomSeed())[:])
 		}
-		k := &ServiceKey{Secrets: a.secrets, Exits: ledger.Signed(a.ExitRecords())}
-		if k.Credentials, err = a.signer.IssueUntil(expires, fleet.RoleService, number, randomSeed()); err != nil {
-			return err
-		}
-		k.Grant = a.signer.SignGrant(fleet.Grant{Number: number, Key: k.signer().Public(), Expires: expires, Tables: entry.Delegable})
-		if err := a.addAccess(tx, entry.Keys, Access{ID: uint64(number), Name: name, Expires: expires.UTC().Truncate(time.Second)}); err != nil {
-			return err
-		}
-		a.shareMirrors(tx)
-		return store(k)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	k := &ServiceKey{Secrets: a.secrets, Exits: ledger.Signed(a.ExitRecords())}
+	if k.Credentials, err = a.signer.IssueUntil(expires, fleet.RoleService, number, randomSeed()); err != nil {
+		return err
+	}
+	k.Grant = a.signer.SignGrant(fleet.Grant{Number: number, Key: k.signer().Public(), Expires: expires, Tables: entry.Delegable})
+	return statefile.SaveWith(out, ServiceKeyVersion, k, func() error {
+		return a.update(func(tx *logdb.Tx) error {
+			if err := a.addAccess(tx, entry.Keys, Access{ID: uint64(number), Name: name, Expires: expires.UTC().Truncate(time.Second)}); err != nil {
+				return err
+			}
+			a.shareMirrors(tx)
+			return nil
+		})
 	})
 }
 
