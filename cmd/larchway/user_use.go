@@ -131,7 +131,7 @@ func userRelaysCommand() *cobra.Command {
 	}
 	name := cmd.Flags().String("name", "", "the account")
 	requireFlags(cmd, "name")
-	return withAuthority(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
+	return readingAccounts(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
 		users, err := a.FindUsers(*name)
 		if err != nil {
 			return err
@@ -161,7 +161,7 @@ takes them. An account that had the relay before others were added may still kno
 	name := cmd.Flags().String("name", "", "the relay")
 	substitutes := cmd.Flags().Bool("substitutes", false, "also those that may have been given it as a substitute")
 	requireFlags(cmd, "name")
-	return withAuthority(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
+	return readingAccounts(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
 		n, err := a.Node(*name)
 		if err != nil {
 			return err

@@ -11,3 +11,5 @@
 **Cost.** In such a network they wait for the exits.
 
 **Tests.** `TestAListHasTheAccountsOfTheService`.
+
+A later tester, a model, found that only `user list` had been changed (`node-users-still-misses-shop`). `node users` and `user relays` now catch up too. `TestCommandsOnRelaysKnowTheServicesAccounts` shows that.

@@ -183,9 +183,13 @@ func (s *Service) even(ctx context.Context, e *exit, life string) {
 		if err == nil && e.evenIn.Load() != life { // it may have told of more exits, which catchUp must count
 			err = s.db.During(life).View(func(tx *logdb.Tx) error { return s.readTables(tx, new(state)) })
 		}
-		if e.note(err); err == nil {
+		if err == nil {
 			e.evenIn.Store(life)
 		}
+		if err == nil && e.fault.Load() != nil { // it may answer, and yet have a full disk
+			_, err = e.Store(ctx, directory.Store{})
+		}
+		e.note(err)
 	})
 }
 

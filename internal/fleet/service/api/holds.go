@@ -58,14 +58,15 @@ func (c *change) holds() bool { return c.Status != nil && *c.Status == onHold }
 
 // editedHold ends a hold if the change gives an expiry or lifts it.
 func (c *change) editedHold(old hold) hold {
-	if c.holds() {
-		return hold{uint64(c.HoldSeconds), time.Time(c.HoldTimeout), c.usedBefore}
+	timeout := old.Timeout
+	if setFrom(&timeout, (*time.Time)(c.HoldTimeout)); c.holds() {
+		return hold{uint64(c.HoldSeconds), timeout, c.usedBefore}
 	} else if c.Expire != nil {
 		return hold{}
 	} else if old.Seconds == 0 {
 		return old
 	}
-	return hold{cmp.Or(uint64(c.HoldSeconds), old.Seconds), cmp.Or(time.Time(c.HoldTimeout), old.Timeout), old.Used}
+	return hold{cmp.Or(uint64(c.HoldSeconds), old.Seconds), timeout, old.Used}
 }
 
 // activates reports whether the change makes an account that is on hold active, and gives it no expiry itself.

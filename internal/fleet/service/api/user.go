@@ -152,9 +152,9 @@ type change struct {
 	Pool      *string `json:"pool"`
 	Note      *string `json:"note"`
 
-	HoldSeconds amount `json:"on_hold_expire_duration"`
-	HoldTimeout moment `json:"on_hold_timeout"`
-	usedBefore  uint64 // as a hold's Used
+	HoldSeconds amount  `json:"on_hold_expire_duration"`
+	HoldTimeout *moment `json:"on_hold_timeout"`
+	usedBefore  uint64  // as a hold's Used
 
 	NextPlan map[string]any `json:"next_plan"`
 }

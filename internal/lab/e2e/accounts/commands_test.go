@@ -142,3 +142,29 @@ func TestARepeatGivesWayToACommandThatFoundItsNameFree(t *testing.T) {
 		t.Errorf("the name has %+v", list.Users)
 	}
 }
+
+func TestCommandsOnRelaysKnowTheServicesAccounts(t *testing.T) {
+	testkit.Slow(t)
+	r := newRig(t)
+	r.serve(r.newKey("shop", "90d"))
+	r.ok("POST /api/user", shop.Fields{"username": "ada"})
+	if names := r.operate("node users --name", r.bed.Relays[0].Name); !strings.Contains(names, "ada") {
+		t.Errorf("the relay's accounts are %q", names)
+	}
+	r.ok("POST /api/user", shop.Fields{"username": "bo"})
+	r.operate("user relays --name bo")
+}
+
+func TestAKeysRevocationIsNotDoneWhileItsChangesMayBeMissing(t *testing.T) {
+	testkit.Long(t)
+	r := newRig(t)
+	r.newKey("shop", "90d")
+	r.bed.Exits[0].Kill()
+	r.bed.Exits[1].Kill()
+	if _, err := r.bed.Operate(r.ctx, "accounts", "key", "revoke", r.bed.Net, "--name", "shop"); err == nil {
+		t.Error("it succeeded")
+	}
+	if keys := r.operate("accounts key list"); !strings.Contains(keys, "revoked") {
+		t.Errorf("the key still works:\n%s", keys)
+	}
+}

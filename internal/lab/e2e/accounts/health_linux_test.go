@@ -25,3 +25,27 @@ func TestAServiceThatCanStoreNothingIsNotHealthy(t *testing.T) {
 	limitFiles(unix.RLIM_INFINITY)
 	r.await("the service to recover with no request", func() bool { return r.once("GET", "/health", "") == http.StatusOK })
 }
+
+func TestAServiceWhoseExitsCanStoreNothingIsNotHealthy(t *testing.T) {
+	testkit.Slow(t)
+	r := newRig(t)
+	r.serve(r.newKey("shop", "90d"))
+	r.ok("POST /api/user", shop.Fields{"username": "ada"})
+	limitFiles := func(size uint64) {
+		for _, exit := range r.bed.Exits {
+			testkit.Check(t, unix.Prlimit(exit.Process.PID, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: size, Max: unix.RLIM_INFINITY}, nil))
+		}
+	}
+	limitFiles(0)
+	r.once("POST", "/api/user", `{"username":"bo"}`)
+	unhealthy := 0
+	r.await("the service to say so time after time", func() bool {
+		if unhealthy++; r.once("GET", "/health", "") == http.StatusOK {
+			unhealthy = 0
+			r.once("POST", "/api/user", `{"username":"bo"}`)
+		}
+		return unhealthy == 20
+	})
+	limitFiles(unix.RLIM_INFINITY)
+	r.await("the service to recover with no request", func() bool { return r.once("GET", "/health", "") == http.StatusOK })
+}

@@ -64,3 +64,16 @@ func TestAHoldEndsAtItsFirstUseAfterASeizure(t *testing.T) {
 		time.Sleep(2 * time.Second)
 	}
 }
+
+func TestZeroLiftsAHoldsTimeoutAndNullLeavesIt(t *testing.T) {
+	testkit.Slow(t)
+	r := newRig(t)
+	r.serve(r.newKey("shop", "90d"))
+	r.ok("POST /api/user", shop.Fields{"username": "ada", "status": "on_hold", "on_hold_expire_duration": 60, "on_hold_timeout": 4e9})
+	if r.ok("PUT /api/user/ada", shop.Fields{"status": "on_hold", "on_hold_expire_duration": 90, "on_hold_timeout": nil}).HoldTimeout == nil {
+		t.Error("null lifted it")
+	}
+	if r.ok("PUT /api/user/ada", shop.Fields{"on_hold_timeout": 0}).HoldTimeout != nil {
+		t.Error("zero left it")
+	}
+}
