@@ -2,6 +2,8 @@ package usage
 
 import (
 	"encoding/binary"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -14,12 +16,8 @@ import (
 // If the shard's other keepers are all down, its own disk will do, provided that it had been given all before
 // and has not been away since.
 
-const (
-	// longestAbsence allows for a restart. An exit that was stopped or paused for longer must be given all again.
-	longestAbsence = 8 * time.Second
-	// noteEvery is how often the disk is told that the exit still runs.
-	noteEvery = 2 * time.Second
-)
+// longestAbsence allows for a restart. An exit that was stopped or paused for longer must be given all again.
+const longestAbsence = 8 * time.Second
 
 // A pass is one trip through the shards of which a peer is a target.
 type pass struct {
@@ -56,12 +54,15 @@ func (p *peer) owes(v *view) bool { return p.filled.Load() != v.epoch }
 
 // vouches reports whether this exit keeps a shard, and has been given its sheets.
 func (k *Keeper) vouches(s sheet.Shard) bool {
+	return (len(k.view.Load().peers) == 0 || !k.wasAway(k.config.Now())) && k.isFilled(s)
+}
+
+// isFilled is vouches for an exit that has not been away.
+func (k *Keeper) isFilled(s sheet.Shard) bool {
 	v, h := k.view.Load(), &k.holdings[s]
 	if !v.keeps(k.self, s) {
 		h.filled.Store(false)
 		h.wasFilled.Store(false)
-		return false
-	} else if len(v.peers) > 0 && k.wasAway(k.config.Now()) {
 		return false
 	} else if h.filled.Load() {
 		return true
@@ -93,7 +94,7 @@ func (k *Keeper) forgetFilled() {
 	}
 }
 
-// filledNote has a bit for each shard that was filled, and then when that was, in Unix milliseconds (8).
+// filledNote has a bit for each shard that was filled.
 const filledNote = "filled"
 
 type shardBits [sheet.Shards / 8]byte
@@ -102,23 +103,31 @@ type shardBits [sheet.Shards / 8]byte
 func (k *Keeper) noteFilled() {
 	var bits shardBits
 	for s := range sheet.Shard(sheet.Shards) {
-		if k.vouches(s) || k.holdings[s].wasFilled.Load() {
+		if k.isFilled(s) || k.holdings[s].wasFilled.Load() {
 			bits[s/8] |= 1 << (s % 8)
 		}
 	}
-	at := time.UnixMilli(k.ranAt.Load()).Truncate(noteEvery)
-	if note := binary.BigEndian.AppendUint64(bits[:], uint64(at.UnixMilli())); !slices.Equal(note, k.filled) {
-		k.filled = note
-		k.store.note(filledNote, note)
+	if bits != k.filled {
+		k.filled = bits
+		k.store.note(filledNote, bits[:])
+	}
+}
+
+func (k *Keeper) ranAtPath() string { return filepath.Join(k.config.Dir, "last-tick") }
+
+// saveRanAt comes every second, so it does not wait for the disk. A time that is lost only looks like an absence.
+func (k *Keeper) saveRanAt(at int64) {
+	if f, err := os.OpenFile(k.ranAtPath(), os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
+		_, _ = binary.Write(f, binary.BigEndian, at), f.Close()
 	}
 }
 
 func (k *Keeper) loadFilled(note []byte) {
-	var bits shardBits
-	if at := note[copy(bits[:], note):]; len(at) == 8 {
+	if at, _ := os.ReadFile(k.ranAtPath()); len(at) == 8 {
 		k.ranAt.Store(int64(binary.BigEndian.Uint64(at)))
 	}
+	copy(k.filled[:], note)
 	for s := range k.holdings {
-		k.holdings[s].wasFilled.Store(bits[s/8]>>(s%8)&1 != 0)
+		k.holdings[s].wasFilled.Store(k.filled[s/8]>>(s%8)&1 != 0)
 	}
 }

@@ -88,7 +88,7 @@ type Keeper struct {
 	ranAt    atomic.Int64 // Unix milliseconds at the last tick, of this process or the one before
 
 	ticking  sync.Mutex // guards these four
-	filled   []byte     // the last filledNote
+	filled   shardBits
 	calendar calendar
 	ticked   time.Time
 	turn     sheet.Shard
@@ -251,6 +251,7 @@ func (k *Keeper) advance() {
 	if k.wasAway(now) {
 		k.follow(true)
 		k.forgetFilled()
+		k.noteFilled() // before the disk can get the new time
 	}
 	k.ranAt.Store(now.UnixMilli())
 	k.noteFilled() // first, so that a shard which stays here stays filled if the fleet has changed
@@ -383,8 +384,9 @@ func (k *Keeper) changed(s sheet.Shard, from source, set sheet.Set) {
 
 func (k *Keeper) flush() {
 	sound := k.Fault() == nil
-	if k.store.flush() && !k.migrated.Load() {
-		k.migrated.Store(retireEarlier(k.config) == nil)
+	if ranAt := k.ranAt.Load(); k.store.flush() {
+		k.saveRanAt(ranAt)
+		k.migrated.Store(k.migrated.Load() || retireEarlier(k.config) == nil)
 	}
 	if err := k.Fault(); err != nil && sound {
 		k.config.Log.Warn("cannot store the accounts' use", "error", err)
