@@ -19,7 +19,7 @@ A new relay has no parcels. If it introduces itself, it stays out of the roster 
 If no peer answered for 5 s, a new relay was at first listed all the same, since the exit might be the last. So an exit that was cut off told revoked accounts of it.
 
 A relay that was added after the newest entry in the exit's log proves that the operator has signed something that the exit lacks. Such a relay now waits for a peer or for the log, with no time limit.
-The 5 s still apply if the exit has `start-alone` or has never had a log, since it would otherwise have no relay to list.
+The 5 s still apply if the exit has no log or only a part of one, since it would otherwise have no relay to list.
 
 **Cost.** While all other exits are down, a relay that was added with `--offline` is not listed until `fleet sync`.
 

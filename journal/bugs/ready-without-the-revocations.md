@@ -18,7 +18,7 @@ A push now starts with pages of 16 KiB, since one of 256 KiB could never arrive 
 
 ## Suspensions and other terms
 
-A tally at first counted only revocations, so a relay that stalled for 15 s could leave a suspension out. It now also has the stamp of the relay's newest entry.
+A tally at first counted only revocations, so a relay that stalled for 15 s could leave a suspension out. It now also has the stamp of the relay's newest entry, and the relay takes it up as its parcels arrive, where it used to wait for its next call.
 An exit that is catching up, and is shown a later stamp than its own, waits until some relay with such a tally has brought all its parcels, or its own log is whole and as late.
 To wait only for that entry would not do, since parcels come in random order. An exit that is already ready stays so, because beside a busy shop some relay is always a moment ahead.
 

@@ -282,6 +282,8 @@ func (w *Watcher) stayWith(ctx context.Context, i int, exit fleet.Exit) (answere
 		if !even {
 			if even, err = w.parcelStore.swapWith(ctx, client, AnnounceInterval); err != nil {
 				return true, err
+			} else if even {
+				w.parcelStore.keepTally(out.NextTally)
 			}
 		}
 		if even && held != nil {

@@ -39,7 +39,7 @@ func TestAnExitThatIsCutOffTellsNoRevokedAccountOfANewRelay(t *testing.T) {
 		t.Error("it tells the revoked account of the new relay")
 	}
 	cutOff.Add(testkit.Must(r.Entries()))
-	r.await("it tells others of the relay, once it has the log", func() bool { return cutOff.tellsOf(relay.Record) })
+	r.await("it tells others of the relay, once it has the log", func() bool { return slices.ContainsFunc(cutOff.Relays(fleet.Account{}).Ranked, isNew) })
 }
 
 func TestAnExitIsNotReadyWhileARelayHoldsASuspensionThatItLacks(t *testing.T) {

@@ -34,10 +34,10 @@ func (m *Member) renewRoster() {
 }
 
 // showsNoGap is false of a relay that was added after the end of the exit's log, since the
-// other exits may then have more. The operator can say that there are none to wait for.
+// other exits may then have more. An exit that has lost its log must list relays all the same.
 func (m *Member) showsNoGap(relay fleet.NodeID) bool {
 	log, claim := m.ledger.Summary(), m.ledger.Claim(relay)
-	return claim.Logged || claim.Born <= log.Head || log.Head == 0 || len(m.Peers()) == 0 || m.config.Node.StartAlone
+	return claim.Logged || claim.Born <= log.Head || log.Head == 0 || !log.Whole || len(m.Peers()) == 0
 }
 
 // listNewcomers puts in the roster those that came before some time, and may be listed.
