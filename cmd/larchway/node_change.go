@@ -101,7 +101,7 @@ func stateCommand(cmd *cobra.Command, wanted func() fleet.State) *cobra.Command 
 		change := func() error { return a.SetState(*name, wanted()) }
 		if seized, _ := cmd.Flags().GetBool("seized"); seized { // only "node retire" has the flag
 			id, _ := cmd.Flags().GetUint16("id")
-			change = func() error { return a.MarkSeized(*name, fleet.NodeID(id)) }
+			change = func() error { return a.MarkSeized(*name, id) }
 		}
 		if err := change(); err != nil {
 			return err
