@@ -153,6 +153,9 @@ func (c *Core) Serve(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go c.followChanges(ctx)
+	if gateway, ok := c.system.(Gateway); ok {
+		go c.followSubnets(ctx, gateway)
+	}
 	server := device.Server{Network: c.router, Tunnel: c.router.Tunnel, Exit: c.client, MTU: c.mtu, Names: c.names, HTTP3: c.config.HTTP3, RollFile: c.config.RollFile}
 	return server.Serve(ctx, keptOpen{c.dev})
 }

@@ -2,6 +2,7 @@ package core
 
 import (
 	"cmp"
+	"context"
 	"net/netip"
 	"slices"
 	"syscall"
@@ -17,6 +18,23 @@ type Gateway interface {
 	names.Bypass
 	names.LANs
 	OwnSubnets() []netip.Prefix
+	// SubnetChanges has a value whenever those may have changed.
+	SubnetChanges() <-chan struct{}
+}
+
+// followSubnets keeps stand-ins out of the subnets that the machine gains.
+func (c *Core) followSubnets(ctx context.Context, gateway Gateway) {
+	for known := []netip.Prefix(nil); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-gateway.SubnetChanges():
+		}
+		if subnets := gateway.OwnSubnets(); !slices.Equal(subnets, known) {
+			known = subnets
+			c.names.Withhold(subnets...)
+		}
+	}
 }
 
 func settingsOf(sys system.System) dnsstub.Settings {

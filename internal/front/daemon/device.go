@@ -59,9 +59,10 @@ func (w *wholeDevice) Protect(network, address string, c syscall.RawConn) error 
 	return w.Exempt(network, address, c)
 }
 
-func (w *wholeDevice) Resolver() system.Resolver { return system.Resolver(w.Settings()) }
-func (*wholeDevice) Changes() <-chan struct{}    { return nil }
-func (*wholeDevice) OwnSubnets() []netip.Prefix  { return routes.OwnSubnets() }
+func (w *wholeDevice) Resolver() system.Resolver      { return system.Resolver(w.Settings()) }
+func (*wholeDevice) Changes() <-chan struct{}         { return nil }
+func (w *wholeDevice) SubnetChanges() <-chan struct{} { return w.Guard.Checked() }
+func (*wholeDevice) OwnSubnets() []netip.Prefix       { return routes.OwnSubnets() }
 
 // standInsLast is how long after the client has stopped its stand-ins' names can still be read.
 const standInsLast = 10 * time.Minute

@@ -2,6 +2,7 @@ package names
 
 import (
 	"bytes"
+	"fmt"
 	"net/netip"
 	"strings"
 	"testing"
@@ -228,4 +229,18 @@ func TestOnlyPublicNamesOfServicesGoToTheirResolver(t *testing.T) {
 			t.Errorf("%v goes to %v", c, to)
 		}
 	}
+}
+
+func TestAnOpenSocketKeepsItsStandInThroughAFloodOfNames(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := new(Resolver)
+		vpn := dest.Addr{IP: r.standIns.assign("vpn.test"), Port: 443}
+		testkit.Must(r.Translating(ft.NewRecorder()).Associate(t.Context(), nil)).Send(vpn, nil)
+		for i := range maxNames {
+			r.standIns.assign(fmt.Sprint(i, ".test"))
+		}
+		if _, ok := r.Meaning(vpn); !ok {
+			t.Error("its address leads nowhere")
+		}
+	})
 }

@@ -56,7 +56,8 @@ type standIn struct {
 	name string
 	line int // of the file, where it was last written
 	// datagram is when an application last sent it one that may be a call's.
-	datagram time.Time
+	datagram    time.Time
+	anyDatagram time.Time // likewise, for any port
 }
 
 func (t *standIns) assign(name string) netip.Addr {
@@ -149,7 +150,7 @@ func (t *standIns) putLocked(addr netip.Addr, name string) *standIn {
 	}
 	t.forgetLocked(t.byAddr[addr])
 	if t.used.Len() >= maxNames {
-		t.forgetLocked(t.used.Front())
+		t.forgetLocked(t.leastNeededLocked())
 	}
 	s := &standIn{addr: addr, name: name}
 	e := t.used.PushBack(s)

@@ -1,18 +1,35 @@
 package names
 
 import (
+	"container/list"
 	"time"
+
+	"larchway.example/larchway/internal/base/dest"
 )
 
 // socketLasts is how long a silent socket keeps its port.
 const socketLasts = 2 * time.Minute
 
-func (t *standIns) noteDatagram(name string) {
+func (t *standIns) noteDatagram(to dest.Addr) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if e := t.byName[name]; e != nil {
-		e.Value.(*standIn).datagram = time.Now()
+	if e := t.byName[to.Name]; e != nil {
+		s := e.Value.(*standIn)
+		if s.anyDatagram = time.Now(); to.Port >= wellKnownPorts {
+			s.datagram = s.anyDatagram
+		}
 	}
+}
+
+// leastNeededLocked returns the stand-in that was used longest ago, but passes over some whose sockets may still be open.
+func (t *standIns) leastNeededLocked() *list.Element {
+	for range keptPeers {
+		if time.Since(t.used.Front().Value.(*standIn).anyDatagram) >= socketLasts {
+			break
+		}
+		t.used.MoveToBack(t.used.Front())
+	}
+	return t.used.Front()
 }
 
 func (t *standIns) lastDatagram(name string) time.Time {

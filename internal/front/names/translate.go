@@ -81,8 +81,8 @@ func (a *namedAssociation) Send(given dest.Addr, p []byte) {
 	if !ok {
 		return
 	}
-	if to != given && to.Port >= wellKnownPorts {
-		a.names.standIns.noteDatagram(to.Name)
+	if to != given {
+		a.names.standIns.noteDatagram(to)
 	}
 	if to.Name != "" {
 		a.mu.Lock()

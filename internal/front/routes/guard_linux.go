@@ -38,6 +38,7 @@ type Guard struct {
 	latest    atomic.Pointer[layout]
 
 	changed chan struct{}
+	checked chan struct{}
 	stop    context.CancelFunc
 	closers []func() error
 	running sync.WaitGroup
@@ -47,6 +48,7 @@ type Guard struct {
 func (g *Guard) start(fd int) error {
 	ctx, stop := context.WithCancel(context.Background())
 	g.stop, g.changed, g.former = stop, make(chan struct{}, 1), formerSubnets{}
+	g.checked = make(chan struct{}, 1)
 	if err := errors.Join(
 		g.listen(unix.NETLINK_NETFILTER, unix.NFNLGRP_NFTABLES),
 		g.listen(unix.NETLINK_ROUTE, unix.RTNLGRP_LINK, unix.RTNLGRP_IPV4_NETCONF, unix.RTNLGRP_IPV6_NETCONF,
@@ -135,9 +137,14 @@ func (g *Guard) followRoutes(ctx context.Context) {
 	}
 }
 
-func (g *Guard) signal() {
+func (g *Guard) signal() { notify(g.changed) }
+
+// Checked has a value whenever the machine's interfaces may have changed.
+func (g *Guard) Checked() <-chan struct{} { return g.checked }
+
+func notify(c chan<- struct{}) {
 	select {
-	case g.changed <- struct{}{}:
+	case c <- struct{}{}:
 	default:
 	}
 }
@@ -148,7 +155,7 @@ func (g *Guard) hold(l layout) error {
 	if err != nil {
 		return err
 	}
-	if g.held, err = holdTable(l, inputChain(relay.port), relay.chain(), noNATChain()); err != nil {
+	if g.held, err = holdTable(l, inputChain(relay.port), relay.chain(), noNATChain(), hopLimitChain()); err != nil {
 		return errors.Join(err, relay.close())
 	}
 	g.closers = append(g.closers, relay.close)
@@ -184,6 +191,7 @@ func (g *Guard) watch(ctx context.Context) {
 		case <-g.changed:
 		case <-tick.C:
 		}
+		notify(g.checked)
 		l, err := layoutBy(g.routes.get, servedLinks())
 		if err == nil {
 			err = errors.Join(g.block(l), g.steer(l))

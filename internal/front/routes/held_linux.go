@@ -4,12 +4,14 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"net/netip"
 	"os"
 	"slices"
 	"time"
 
 	"github.com/google/nftables"
+	"github.com/google/nftables/expr"
 	"github.com/mdlayher/netlink"
 	"golang.org/x/sys/unix"
 )
@@ -106,6 +108,20 @@ func (h *heldTable) discardReplies() {
 }
 
 func (h *heldTable) close() error { return h.conn.CloseLasting() }
+
+// hopLimitChain gives the machine's own packets their hop limit back. A firewall may
+// set that of all packets, and the device would then take these for a guest's.
+func hopLimitChain() chain {
+	restore := func(version byte, field expr.Payload) rule {
+		field.OperationType, field.SourceRegister, field.Base, field.Len = expr.PayloadWrite, 1, expr.PayloadBaseNetworkHeader, 1
+		return accept(fmt.Sprint("family ", version), leavesBy(Device), meta(expr.MetaKeyIIF, 0, 0, 0, 0), meta(expr.MetaKeyNFPROTO, version),
+			[]expr.Any{&expr.Immediate{Register: 1, Data: []byte{hopLimit}}, &field})
+	}
+	return filter("hop_limit", nftables.ChainHookPostrouting, nftables.ChainPolicyAccept, []rule{
+		restore(unix.NFPROTO_IPV4, expr.Payload{Offset: 8, CsumType: expr.CsumTypeInet, CsumOffset: 10}),
+		restore(unix.NFPROTO_IPV6, expr.Payload{Offset: 7}),
+	}).at(math.MaxInt16)
+}
 
 // inputChain keeps the network from posing as the tunnel, and from reaching a port of ours.
 func inputChain(port uint16) chain {

@@ -118,6 +118,9 @@ const guestsChain = "public_guests"
 
 func (l layout) guestsChain() chain {
 	c := chain{Chain: nftables.Chain{Name: guestsChain}}
+	for _, g := range l.publicGuests {
+		c.rules = append(c.rules, accept(fmt.Sprint("replies to ", g.subnet, " by ", g.link), leavesBy(g.link), goesTo(g.subnet), hasDirection(replyDirection)))
+	}
 	for _, name := range l.uplinks {
 		c.rules = append(c.rules, drop("from "+name, comesBy(name)))
 	}
@@ -187,7 +190,11 @@ func (f formerSubnets) with(present []netip.Prefix) []netip.Prefix {
 func (g *Guard) HasGuests() bool { return g.latest.Load().downlinks != nil }
 
 // IsNear reports whether an address is that of another host, which programs reach outside the device.
-func (*Guard) IsNear(addr netip.Addr) bool {
-	ways, err := netlink.RouteGet(addr.Unmap().AsSlice())
+func (g *Guard) IsNear(addr netip.Addr) bool {
+	addr = addr.Unmap().WithZone("")
+	if !isLocal(addr) && !slices.ContainsFunc(g.latest.Load().publicGuests, func(n guestNet) bool { return n.subnet.Contains(addr) }) {
+		return false // the firewall drops it, whatever its route
+	}
+	ways, err := netlink.RouteGet(addr.AsSlice())
 	return err == nil && len(ways) > 0 && ways[0].Type == unix.RTN_UNICAST && !isDevices(ways[0].Src)
 }

@@ -452,3 +452,16 @@ func TestAProviderCannotPoseAsAGuestOnALinkWithFixedAddresses(t *testing.T) {
 	testkit.KnownIssue(t, "a second provider that sends through the machine, on a link with no default route and a fixed private address, has its IPv6 subnet taken for a LAN")
 	expectNoLANAtAProviderThatPosesAsAGuest(t, "forever")
 }
+
+func TestAGuestWithAPublicAddressIsAnsweredByTheLocalNetwork(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	router := provider(t)
+	ip(t, "addr add fd09::1/64 dev wan nodad")
+	testkit.Check(t, router.IP("addr add fd09::2/64 dev eth0 nodad"))
+	guest, host := listenIn(t, attachBoth(t, "home", 1, true), ":5004"), listenIn(t, router, "[fd09::2]:631")
+	capture(t)
+	sendUntilHeard(t, guest, "fd09::2", 631, host)
+	sendUntilHeard(t, host, "2001:db8:1::2", 5004, guest)
+}

@@ -29,7 +29,11 @@ func (f family) keepProhibitions() error {
 		}
 	}
 	err = errors.Join(err, removeExceptions(rules, want)) // first, since the kernel does not tell two apart by their landing
-	for _, rule := range want {
+	return errors.Join(err, addListed(want))
+}
+
+func addListed(rules []listedRule) (err error) {
+	for _, rule := range rules {
 		if failed := rule.send(unix.RTM_NEWRULE, unix.NLM_F_CREATE|unix.NLM_F_EXCL); !errors.Is(failed, unix.EEXIST) {
 			err = errors.Join(err, failed)
 		}
@@ -97,6 +101,7 @@ func removeExceptions(rules, but []listedRule) (err error) {
 type listedRule struct {
 	head       unix.RtMsg // its Type is the action, and its only flag is FIB_RULE_INVERT
 	attributes map[uint16]string
+	suppresses bool // its look-up passes over a default route
 }
 
 // listRules leaves out the attributes that only pad a message, or filter the result of a look-up.
@@ -112,11 +117,13 @@ func (f family) listRules() ([]listedRule, error) {
 		if err != nil {
 			return nil, err
 		}
-		r := listedRule{nl.DeserializeRtMsg(m).RtMsg, map[uint16]string{}}
+		r := listedRule{head: nl.DeserializeRtMsg(m).RtMsg, attributes: map[uint16]string{}}
 		r.head.Flags &= unix.FIB_RULE_INVERT
 		for _, a := range attributes {
 			if kind := a.Attr.Type; kind != unix.FRA_PAD && kind != unix.FRA_SUPPRESS_PREFIXLEN && kind != unix.FRA_SUPPRESS_IFGROUP {
 				r.attributes[kind] = string(a.Value)
+			} else if kind == unix.FRA_SUPPRESS_PREFIXLEN {
+				r.suppresses = int32(binary.NativeEndian.Uint32(a.Value)) >= 0
 			}
 		}
 		rules = append(rules, r)

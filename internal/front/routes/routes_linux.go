@@ -94,7 +94,7 @@ func (f family) block(s *summary) error {
 	if err := addRules(f.rules()...); err != nil {
 		return err
 	}
-	return errors.Join(f.keepProhibitions(), removeRules(f.formerSourceRule()))
+	return errors.Join(f.keepProhibitions(), f.overtakeDetours(s), removeRules(f.formerSourceRule()))
 }
 
 func addRules(rules ...*netlink.Rule) error {
@@ -214,7 +214,7 @@ func (f family) unblock() error {
 	}
 	rules, err1 := f.listRules()
 	s, err2 := summarize()
-	err := errors.Join(err1, err2, removeExceptions(rules, nil), f.routeToGuests(nil), f.fencePrivate(false))
+	err := errors.Join(err1, err2, removeExceptions(rules, nil), f.overtakeDetours(new(summary)), f.routeToGuests(nil), f.fencePrivate(false))
 	for _, route := range s.routes(f) {
 		err = errors.Join(err, netlink.RouteDel(&route))
 	}

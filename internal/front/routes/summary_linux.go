@@ -22,13 +22,17 @@ type summary struct {
 	// toPrivate has each interface's other routes to private addresses, and toGuests
 	// those that may lead to guests with public ones. Each stops at maxListed.
 	toPrivate, toGuests map[int][]netlink.Route
+	withDefault         map[routingTable]bool
 }
+
+type routingTable struct{ family, number int }
 
 const maxListed = 256
 
 func summarize() (*summary, error) {
 	return whole(func() (*summary, error) {
 		s := &summary{outward: map[int]netlink.Route{}, gateways: map[int][]netip.Addr{}, toPrivate: map[int][]netlink.Route{}, toGuests: map[int][]netlink.Route{}}
+		s.withDefault = map[routingTable]bool{}
 		everyTable := &netlink.Route{Table: unix.RT_TABLE_UNSPEC}
 		return s, netlink.RouteListFilteredIter(netlink.FAMILY_ALL, everyTable, netlink.RT_FILTER_TABLE, func(route netlink.Route) bool {
 			if route.Table == table {
@@ -45,6 +49,9 @@ func summarize() (*summary, error) {
 func (s *summary) add(link int, route netlink.Route) {
 	if s.widensOutward(link, route) {
 		s.outward[link] = route
+	}
+	if isDefault(route) {
+		s.withDefault[routingTable{route.Family, route.Table}] = true
 	}
 	if isMainDefault(route) {
 		for _, hop := range append(route.MultiPath, &netlink.NexthopInfo{LinkIndex: route.LinkIndex, Gw: route.Gw}) {
@@ -77,8 +84,10 @@ func hasGateway(route netlink.Route) bool {
 	return route.Gw != nil || route.Via != nil || route.MultiPath != nil
 }
 
+func isDefault(route netlink.Route) bool { return prefixOf(route.Dst).Bits() == 0 }
+
 func isMainDefault(route netlink.Route) bool {
-	return route.Table == unix.RT_TABLE_MAIN && prefixOf(route.Dst).Bits() == 0
+	return route.Table == unix.RT_TABLE_MAIN && isDefault(route)
 }
 
 // looksLikeDefault reports whether a route's packets may have the next hop that a default route would give them.
@@ -145,7 +154,7 @@ func (s *summary) dependsOn(route netlink.Route) bool {
 		}
 	}
 	return route.Table == table || slices.ContainsFunc(linksOf(route), func(link int) bool {
-		return isMainDefault(route) || s.looksLikeDefault(link, route) && leadsToPrivate(route) && len(s.toPrivate[link]) < maxListed ||
+		return isDefault(route) || s.looksLikeDefault(link, route) && leadsToPrivate(route) && len(s.toPrivate[link]) < maxListed ||
 			!s.surelyLeadsOut(link) && (s.widensOutward(link, route) || mayLeadToGuests(route) && len(s.toGuests[link]) < maxListed)
 	})
 }

@@ -1,0 +1,99 @@
+package routes
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os/exec"
+	"syscall"
+	"testing"
+
+	"github.com/google/nftables"
+	"github.com/google/nftables/expr"
+
+	"larchway.example/larchway/internal/base/testkit"
+	ft "larchway.example/larchway/internal/front/fronttest"
+	"larchway.example/larchway/internal/lab/netns"
+)
+
+func TestARuleThatLeadsToAnotherDefaultRouteCutsNobodyOff(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	for _, args := range []string{
+		"route add default via 192.168.7.1 table 7", "rule add pref 200 from 192.168.7.0/24 lookup 7",
+		"route add default via fd07::1 table 700", "-6 rule add pref 200 from fd07::/64 lookup 700",
+	} {
+		ip(t, args)
+	}
+	before := snapshot(t)
+	_, crash := capture(t)
+	expectByDevice(t, "192.0.2.1 from 192.168.7.2", "2001:db8::1 from fd07::2")
+	awaitRoute(t, "192.0.2.1 from 192.168.7.2 mark 0x4c57", "lan table 7")
+	awaitRoute(t, "10.5.0.1 from 192.168.7.2", "lan table 7")
+	ip(t, "rule add pref 150 uidrange 7-7 prohibit")
+	crash() // which mends once more
+	awaitNoDevice(t)
+	_, crash = capture(t)
+	expectByDevice(t, "192.0.2.1 from 192.168.7.2")
+	if out, err := exec.Command("ip", "route", "get", "192.0.2.1", "from", "192.168.7.2", "uid", "7").Output(); err == nil {
+		t.Errorf("a later prohibition is lost: %s", out)
+	}
+	crash()
+	awaitNoDevice(t)
+	ip(t, "rule del pref 150")
+	requireRestored(t, before)
+}
+
+func TestASiteThatAnotherRuleRoutesIsNotNear(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	ip(t, "route add 192.0.2.1 via 192.168.7.1 table 7")
+	ip(t, "rule add pref 200 lookup 7")
+	_, client := serve(t)
+	for addr, want := range map[string]bool{"192.0.2.1": false, "192.168.7.9": true} {
+		if client.(crasher).guard.IsNear(netip.MustParseAddr(addr)) != want {
+			t.Errorf("%s is near: %v", addr, !want)
+		}
+	}
+}
+
+func TestAPrivateSubnetThatIsRoutedByMarkIsReached(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	ip(t, "route add default via 192.168.7.1 table 7")
+	ip(t, "rule add pref 200 fwmark 0x100/0xff00 lookup 7")
+	capture(t)
+	marking := net.Dialer{Control: func(_, _ string, c syscall.RawConn) (err error) {
+		outer := c.Control(func(fd uintptr) { err = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_MARK, 0x101) })
+		return errors.Join(outer, err)
+	}}
+	expect(t, "with a mark", true, marking, "10.5.0.1:80")
+	expect(t, "with a mark", false, marking, private...)
+}
+
+func TestAFirewallThatSetsHopLimitsMakesTheMachineNoGuest(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	guest := attachBoth(t, "box", 1, false)
+	set := func(version byte, field expr.Payload) rule {
+		field.OperationType, field.SourceRegister, field.Base, field.Len = expr.PayloadWrite, 1, expr.PayloadBaseNetworkHeader, 1
+		return accept("65", leavesBy(Device), meta(expr.MetaKeyNFPROTO, version), []expr.Any{&expr.Immediate{Register: 1, Data: []byte{65}}, &field})
+	}
+	addOtherFirewall(t, filter("out", nftables.ChainHookPostrouting, nftables.ChainPolicyAccept, []rule{
+		set(syscall.AF_INET, expr.Payload{Offset: 8, CsumType: expr.CsumTypeInet, CsumOffset: 10}), set(syscall.AF_INET6, expr.Payload{Offset: 7}),
+	}))
+	w, _ := serve(t)
+	for _, site := range []string{"192.0.2.1:", "[2001:db8::1]:"} {
+		for _, from := range []*netns.Namespace{nil, guest} {
+			dialFrom(t, from, "tcp", fmt.Sprint(site, ft.Serve(t, ft.Echo)))
+			if got := testkit.Receive(t, w.guests); got != (from != nil) {
+				t.Errorf("a connection to %s is a guest's: %v", site, got)
+			}
+		}
+	}
+}
