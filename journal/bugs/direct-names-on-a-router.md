@@ -13,7 +13,7 @@
 
 **Cost.** With a tunnelled IPv6 range and a resolver that ignores AAAA, every direct connection waits 1.1 s, where later ones waited 0.3 s.
 
-**Still open.** A host that is first looked up during a larger burst gets a stand-in until its guest asks again (`TestANewLocalHostGetsItsAddressInAnyBurst`). Under systemd the client has no right to signal dnsmasq, and it can never empty a guest's own cache.
+**Still open.** A host that is first looked up during a larger burst gets a stand-in until its guest asks again (`TestANewLocalHostGetsItsAddressInAnyBurst`). Under systemd the client has no right to signal, so its unit signals `dnsmasq.service` and no other; that line was not run under systemd. Nothing can empty a guest's own cache.
 
 **Tests.** `TestOneNameWithNoAnswerForIPv6ShortensNoOthersWait`, `TestAStartEmptiesOnlyThisNetworksForwarder`, `TestConnectionsToOneNameShareASearch`, `TestAPrivateHostHasItsAddressIfThatGoesDirectToo`,
 `TestTheMachinesOwnNameHasItsAddressButNotLoopback`, `TestALocalHostGetsItsAddressDuringABurst`, `TestAKnownLocalHostGetsItsAddressInAnyBurst`.
