@@ -10,4 +10,4 @@
 
 **Cost.** A VPN whose server's public address is also a name server of the machine is taken for a DSL line. A route to any other single host still makes a DSL line look like a VPN, since to guess wrongly would show relays the user's address outside their VPN.
 
-**Tests.** `TestAnUplinksOtherAddressHidesNoSecondUplink`, `TestADSLLineIsNoTunnelThoughAnotherUplinkRoutesToItsNameServer`.
+**Tests.** `TestAnUplinksOtherAddressHidesNoSecondUplink`, `TestADSLLineIsNoTunnelThoughAnotherUplinkRoutesToItsNameServer`. `TestADSLLineIsNoTunnelThoughAnotherUplinkRoutesToSomeHost` is expected to fail.

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/vishvananda/netlink"
+
+	"larchway.example/larchway/internal/base/testkit"
 )
 
 func TestDefaultDevicesGoByMetric(t *testing.T) {
@@ -63,11 +65,21 @@ func TestOnlyALinkOverAnotherUplinkIsATunnel(t *testing.T) {
 	}
 }
 
+var routedHost = netip.MustParseAddrPort("203.0.113.53:53")
+
 func TestADSLLineIsNoTunnelThoughAnotherUplinkRoutesToItsNameServer(t *testing.T) {
+	expectDSLLine(t, routedHost)
+}
+
+func expectDSLLine(t *testing.T, nameServers ...netip.AddrPort) {
 	line := &netlink.GenericLink{LinkType: "ppp", LinkAttrs: netlink.LinkAttrs{EncapType: "ppp"}}
-	server := netip.MustParseAddrPort("203.0.113.53:53")
-	toNameServer := fmt.Sprintf("eth0	%08X	010200C0	0007	0	0	101	FFFFFFFF	0	0	0\n", binary.NativeEndian.Uint32(server.Addr().AsSlice()))
-	if isTunnel(line, func() bool { return listsHostRoute(strings.NewReader(toNameServer), []string{"eth0"}, server) }) {
+	route := fmt.Sprintf("eth0	%08X	010200C0	0007	0	0	101	FFFFFFFF	0	0	0\n", binary.NativeEndian.Uint32(routedHost.Addr().AsSlice()))
+	if isTunnel(line, func() bool { return listsHostRoute(strings.NewReader(route), []string{"eth0"}, nameServers...) }) {
 		t.Error("the line is taken for a VPN")
 	}
+}
+
+func TestADSLLineIsNoTunnelThoughAnotherUplinkRoutesToSomeHost(t *testing.T) {
+	testkit.KnownIssue(t, "a dead PPP uplink is not left if another uplink has a route to a single host that is no name server, since it may then be a VPN")
+	expectDSLLine(t)
 }
