@@ -57,3 +57,6 @@ func Meant(seen netip.AddrPort) netip.AddrPort { return seen }
 
 // Sender returns src's address on this system.
 func (*Host) Sender(_ string, src, _ netip.AddrPort) netip.Addr { return src.Addr() }
+
+// Checked never has a value.
+func (*Guard) Checked() <-chan struct{} { return nil }
