@@ -28,8 +28,9 @@ type state struct {
 	Links     []fleet.Link      // likewise, since they name the mirror's files; only a stored state has them
 	Addresses map[netip.AddrPort]*address
 	Lost      map[netip.AddrPort]Time
-	Stamp     uint64          // of the last list
-	Roll      []cells.Account // those that had sessions
+	Lapsed    map[netip.AddrPort]lapse // those that their relays have stopped serving
+	Stamp     uint64                   // of the last list
+	Roll      []cells.Account          // those that had sessions
 	// Forgot says that relays serve addresses of which the state had no record, so that its roll cannot be trusted either.
 	Forgot bool
 }
@@ -88,6 +89,9 @@ func newCore(config Config, saved state, random rand.Source) *core {
 	}
 	if c.Lost == nil {
 		c.Lost = map[netip.AddrPort]Time{}
+	}
+	if c.Lapsed == nil {
+		c.Lapsed = map[netip.AddrPort]lapse{}
 	}
 	c.numbered = map[cells.Address]*address{}
 	for _, a := range c.Addresses {

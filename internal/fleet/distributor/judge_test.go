@@ -15,6 +15,7 @@ import (
 	"larchway.example/larchway/internal/base/statefile"
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/cells"
 	"larchway.example/larchway/internal/fleet/directory"
 )
 
@@ -242,6 +243,26 @@ func TestAnAddressThatFreezesStaysOpenForThoseWhoStillHaveIt(t *testing.T) {
 	for _, open := range []bool{true, false} {
 		if w.run(time.Minute); w.core.Addresses[frozen.Addr] != nil || lists(w.relays[0].status, frozen) != open {
 			t.Errorf("it should be given up, and open: %t", open)
+		}
+	}
+}
+
+func TestAnAddressThatComesBackReturnsToItsCell(t *testing.T) {
+	w := newWorldOf(t, 1, size{20, 4, 2})
+	former := map[netip.AddrPort][]cells.Account{}
+	for addr, a := range w.core.Addresses {
+		if members := w.core.table.Members(a.Number); a.Entry.ID == w.relays[0].id && len(members) > 0 {
+			former[addr] = slices.Clone(members)
+		}
+	}
+	w.relays[0].down = true
+	w.run(2 * goneAfter)
+	w.restart(w.core.snapshot())
+	w.relays[0].down = false
+	w.run(time.Minute)
+	for addr, members := range former {
+		if now := w.core.table.Members(w.core.Addresses[addr].Number); !slices.Equal(now, members) {
+			t.Errorf("%s has the accounts %v, and had %v", addr, now, members)
 		}
 	}
 }

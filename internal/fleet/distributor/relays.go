@@ -124,6 +124,8 @@ func (c *core) takeStatus(now Time, id fleet.NodeID, r *relay, status directory.
 		case a != nil && a.Entry == open.Entry && !back:
 			a.witnessed = open.Witnessed
 		case c.config.Authority.VerifyCellAddress(open.Entry, open.Leave) != nil:
+		case a == nil && c.Lapsed[open.Entry.Addr].Told > 0:
+			c.restore(now, open.Entry)
 		case a == nil:
 			if a = c.add(now, open.Entry); first {
 				c.Forgot = true
@@ -196,8 +198,7 @@ func (c *core) reviewRelays(now Time) {
 			r.missed = now
 		}
 		if r == nil || r.up(now) && !lists(r.status, a.Entry) || now > r.missed+goneAfter {
-			c.table.Drop(a.Number)
-			c.forget(a)
+			c.lapse(now, a)
 		}
 	}
 }
