@@ -43,8 +43,13 @@ func (a *Authority) file(n *Node, credentials fleet.Credentials) (_ *nodefile.No
 	if n.SignedSettings != nil {
 		g.Settings = append(g.Settings, n.SignedSettings)
 	}
+	var relays [][]byte
 	for _, other := range a.nodes {
-		if n.Settings.Firewall && other.ID != n.ID && other.State != fleet.Retired && other.SignedSettings != nil {
+		switch {
+		case !n.Settings.Firewall || other.ID == n.ID || other.State == fleet.Retired || other.SignedSettings == nil:
+		case other.Role == fleet.RoleRelay:
+			relays = append(relays, other.SignedSettings)
+		default:
 			g.Settings = append(g.Settings, other.SignedSettings)
 		}
 	}
@@ -53,8 +58,17 @@ func (a *Authority) file(n *Node, credentials fleet.Credentials) (_ *nodefile.No
 			g.Exits = append(g.Exits, r.Signed)
 		}
 	}
+	room := maxRecordBytes - len(slices.Concat(slices.Concat(g.Settings, g.Exits)...))
+	for _, settings := range slices.Backward(relays) { // the exit's peers are likelier to know the older ones
+		if room -= len(settings); room >= 0 {
+			g.Settings = append(g.Settings, settings)
+		}
+	}
 	return nodefile.New(g, *n.Settings)
 }
+
+// maxRecordBytes, which are encoded twice, keep a file under the 1 MiB that systemd passes to a service. The log has the records that are left out.
+const maxRecordBytes = 540 << 10
 
 // checkReplaceable keeps a slip of the hand from destroying a file. Only an
 // empty file may be replaced, or a node file that no other node here needs.
