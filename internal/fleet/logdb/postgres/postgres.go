@@ -4,6 +4,7 @@ package postgres
 import (
 	"context"
 	"database/sql"
+	"database/sql/driver"
 	"fmt"
 	"net"
 	"strconv"
@@ -51,11 +52,19 @@ func Attach(db *logdb.DB, url string) error {
 	config.RuntimeParams["idle_in_transaction_session_timeout"] = idleLimit
 	config.RuntimeParams["enable_seqscan"] = "off" // or a plan that was made for an empty table would be kept as that fills
 	config.RuntimeParams["jit"] = "off"
-	p := &pool{DB: stdlib.OpenDB(*config)}
+	p := &pool{DB: stdlib.OpenDB(*config, stdlib.OptionResetSession(checkWritable))}
 	p.SetMaxOpenConns(connections)
 	p.SetMaxIdleConns(connections)
 	db.Pool, db.Remote = p, true
 	db.Path = fmt.Sprintf("PostgreSQL database %q at %s", config.Database, net.JoinHostPort(config.Host, strconv.Itoa(int(config.Port))))
+	return nil
+}
+
+// checkWritable has the pool replace a connection whose server has been made read-only.
+func checkWritable(_ context.Context, conn *pgx.Conn) error {
+	if conn.PgConn().ParameterStatus("default_transaction_read_only") == "on" {
+		return driver.ErrBadConn
+	}
 	return nil
 }
 

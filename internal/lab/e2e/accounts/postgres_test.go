@@ -17,6 +17,7 @@ import (
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/fleet/logdb"
 	"larchway.example/larchway/internal/fleet/logdb/postgres"
+	"larchway.example/larchway/internal/lab/shop"
 	"larchway.example/larchway/internal/lab/testbed"
 )
 
@@ -126,4 +127,21 @@ func TestACommitWaitsForTheDiskWhateverPostgreSQLIsSetTo(t *testing.T) {
 	if testkit.Check(t, tx.Rollback()); setting == "off" {
 		t.Error("a crash of one backend would lose this transaction")
 	}
+}
+
+func TestAServerThatIsMadeReadOnlyIsLeft(t *testing.T) {
+	testkit.Long(t)
+	postgresPrograms(t)
+	r := newRig(t)
+	first, second := r.newServer(), r.newServer()
+	for _, s := range []*server{first, second} {
+		s.wipe()
+		s.start()
+	}
+	r.serve(r.newKey("shop", "90d"), "--database", urlOf(first, second)+"&synchronous_commit=local")
+	r.ok("POST /api/user", shop.Fields{"username": "ada"})
+	first.query("ALTER SYSTEM SET default_transaction_read_only = on")
+	first.query("SELECT pg_reload_conf()")
+	r.await("the reload", func() bool { return first.query("SHOW transaction_read_only") == "on" })
+	r.await("a change to be made", func() bool { return r.once("POST", "/api/user", `{"username":"bo"}`) == 200 })
 }
