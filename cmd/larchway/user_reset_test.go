@@ -25,3 +25,28 @@ func TestAResetTakesNoSilenceForNoUse(t *testing.T) {
 		t.Errorf("it would store %d bytes", total)
 	}
 }
+
+func TestASeizureForgivesNoUseAtOtherExits(t *testing.T) {
+	testkit.KnownIssue(t, "a seizure forgives what an account has used at other exits since its reset")
+	d, seized := newLiveDesk(t)
+	d.run("node add --role exit --name e2 --addr ~2:17000")
+	honest := d.startExit("e2")
+	ada := d.invite("user add --name ada --quota 2MB").Account
+	seized.Usage().Count(ada.ID, 30e6, 0)
+	d.run("user reset --name ada")
+	honest.Usage().Count(ada.ID, 3e6, 0)
+	d.run("node retire --name e1 --seized")
+	d.contains("its state", d.run("user usage --name ada --json"), `"status":"limited"`)
+}
+
+func TestAnExtensionThatFailedCanBeRepeated(t *testing.T) {
+	testkit.KnownIssue(t, "an extension that was killed, or reached no exit, counts twice if it is repeated")
+	d := newDesk(t)
+	d.run("node add --role exit --name e1 --addr ~1:17000")
+	d.run("node add --role relay --name r1 --addr ~2:443 --offline")
+	d.run("user add --name ada --expires 2090-01-01 --offline")
+	d.refuses("user set --name ada --extend 30d", "no exit has been told")
+	d.startExit("e1")
+	d.run("user set --name ada --extend 30d")
+	d.contains("the list", d.run("user list"), "2090-01-31")
+}

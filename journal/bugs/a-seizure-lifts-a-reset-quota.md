@@ -10,6 +10,8 @@
 
 A hold stores such a total too (`seizure-stops-holds-clock`, from a tester of the fix, a model). The service lowers it once an exit has been seized, as `TestAHoldEndsAtItsFirstUseAfterASeizure` shows.
 
-**Cost.** What such an account used between its reset and the seizure is forgiven.
+**Cost.** What such an account used between its reset and the seizure is forgiven (`seizure-forgives-honest-use`, from a later tester, a model). `TestASeizureForgivesNoUseAtOtherExits` is expected to fail.
+To lower the reset by all that was voided would charge use from before the reset, if the seized exit made bytes up afterwards, and so cut customers off.
+An exact answer needs each exit's share in every reset, in rows that all exits and relays hold. Neither was built.
 
 **Test.** `TestASeizureGivesAnAccountThatWasResetNoMoreQuota`.
