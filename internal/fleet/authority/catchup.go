@@ -56,6 +56,9 @@ func (a *Authority) CatchUp(claims []ledger.Claim) (news News, err error) {
 	}
 	return news, a.update(func(tx *logdb.Tx) error {
 		adopted := tx.AdoptOrphans() > 0
+		if shared, ok := tx.Row(entry.Keys, 0).Get(sharedMirrors); ok && !slices.Equal(a.sealer.openDetails(shared.Value), a.mirrorsText()) {
+			a.shareMirrors(tx)
+		}
 		a.hasSigned, news.Namesakes = tx.Join() || adopted || a.hasSigned, a.takeNamesakes(tx)
 		return nil
 	})

@@ -89,9 +89,13 @@ func (a *Registrar) Within(tx *logdb.Tx, roster *fleet.Roster) (*Registrar, erro
 // sharedMirrors, in the row of Keys with the number 0, lists the mirrors where a delegated key can read them.
 const sharedMirrors = entry.FirstSealed
 
-func (a *Registrar) shareMirrors(tx *logdb.Tx) {
+func (a *Registrar) mirrorsText() []byte {
 	text, _ := json.Marshal(a.mirrors) // it has no field that could fail
-	a.setCell(tx, entry.Keys, 0, sharedMirrors, a.sealer.sealDetails(text))
+	return text
+}
+
+func (a *Registrar) shareMirrors(tx *logdb.Tx) {
+	a.setCell(tx, entry.Keys, 0, sharedMirrors, a.sealer.sealDetails(a.mirrorsText()))
 }
 
 func (a *Registrar) setCell(tx *logdb.Tx, table entry.Table, key uint64, f entry.Field, value []byte) {
