@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 )
@@ -19,7 +20,7 @@ func Reserve(path string, size int64) error {
 	}
 	has, err := f.Seek(0, io.SeekEnd)
 	if err == nil && has < size {
-		_, err = io.CopyN(f, rand.Reader, size-has) // zeros take no room where the file system compresses
+		err = fill(f, size-has)
 	}
 	return errors.Join(err, f.Close())
 }
@@ -34,5 +35,32 @@ func SaveReserved(path string, version int, v any) error {
 	})
 }
 
-// RemoveReserving removes path, and keeps its room as Reserve would.
-func RemoveReserving(path string) error { return os.Rename(path, path+roomSuffix) }
+// RemoveReserving removes path, if it exists, and keeps its room as Reserve would. It overwrites
+// the room in either case, since a crash may have left an earlier file's contents there.
+func RemoveReserving(path string) error {
+	room := path + roomSuffix
+	if err := os.Rename(path, room); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := overwrite(room); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return os.Remove(room) // as on a full disk that copies on write
+	}
+	return nil
+}
+
+func overwrite(path string) error {
+	f, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	info, err := f.Stat()
+	if err == nil {
+		err = fill(f, info.Size())
+	}
+	return errors.Join(err, f.Close())
+}
+
+func fill(f *os.File, size int64) error {
+	_, err := io.CopyN(f, rand.Reader, size) // zeros take no room where the file system compresses
+	return err
+}
