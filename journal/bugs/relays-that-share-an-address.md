@@ -16,3 +16,6 @@ If the relay's own goes, all the users of a small network leave that address tog
 **Tests.** `TestRelaysThatShareAnAddressEachGetACarrier`, `TestADeadRelayDoesNotHideTheOthersAtItsAddress`, `TestAnUnusedRelayComesBeforeACellOfOneInUse`.
 
 A tester of the fix, a model, found that new clients then sent three dials in a row to a CDN whose hellos were dropped (`cut-cdn-uses-up-dials`). An address now gets no second dial while one is unfinished (`TestAnAddressGetsNoSecondDialWhileOneIsUnfinished`).
+
+A developer, a model, saw in reading that this rule also held back a session's last dials, which overlap by design, if all its relays were behind one address.
+The rule now spares those, and the dials that an outage is promised (`TestTheLastCallDoesNotWaitForADialToTheSameAddress`).

@@ -216,9 +216,12 @@ func (s *Situation) best(w *want) (best *fleet.Relay, ready Time) {
 	h, kind, relays := s.History, w.Dial.Kind, s.Directory.Relays()
 	explores := w.Leisurely && h.count > dial.Limit && h.luck%exploreEvery == 0
 	lowest, ready, othersTurn := math.Inf(1), pool.Never, s.leftOutsTurn()
+	canWait := s.canWait(w)
 	for i, r := range relays {
 		// A dial that stalls may mean that the address is blocked, for all the relays behind it.
-		taken := func(c *pool.Carrier) bool { return c.Through(&r) || c.State == pool.Dialing && c.Relay.Addr == r.Addr }
+		taken := func(c *pool.Carrier) bool {
+			return c.Through(&r) || canWait && c.State == pool.Dialing && c.Relay.Addr == r.Addr
+		}
 		if s.Pool.Any(taken) || len(s.routes(r.Addr)) <= w.uplink || s.leadsNowhere(r) {
 			continue
 		}
@@ -273,6 +276,12 @@ func (s *Situation) best(w *want) (best *fleet.Relay, ready Time) {
 		}
 	}
 	return best, ready
+}
+
+// canWait reports whether w is neither one of a session's last dials, nor one that an outage is due.
+func (s *Situation) canWait(w *want) bool {
+	budget := s.Pool.Budget
+	return w.Mode != Outage || !w.lastCall && !budget.Undialled() && s.Now < budget.Promised()
 }
 
 // leftOutsTurn reports whether an outage's next dial is for the relays that the latest list left out.

@@ -3,6 +3,7 @@ package dialer
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"larchway.example/larchway/internal/advice"
 	"larchway.example/larchway/internal/base/testkit"
@@ -87,5 +88,17 @@ func TestAnAddressGetsNoSecondDialWhileOneIsUnfinished(t *testing.T) {
 		if r, _ := s.best(&want{urgent: true}); r.Addr == c.Relay.Addr {
 			t.Errorf("luck %d: the next dial goes to %v", luck, r)
 		}
+	}
+}
+
+func TestTheLastCallDoesNotWaitForADialToTheSameAddress(t *testing.T) {
+	s, c := behindOneCDN(1, 0)
+	c.State, s.Pool.Carriers = pool.Dialing, []*pool.Carrier{c}
+	s.Deadline, s.History.count = 5*time.Minute, quickDials
+	s.Now = s.Deadline - time.Second
+	s.History.Planned(s.Now, new(Next(s)))
+	s.Now += 100 * time.Millisecond // its jitter
+	if plan := Next(s); plan.At > s.Now || plan.Dial.Relay.Addr != c.Relay.Addr {
+		t.Errorf("the next dial goes to %v at %v", plan.Dial.Relay.Addr, plan.At)
 	}
 }
