@@ -56,6 +56,8 @@ type binding struct {
 	offer *offer
 	live  atomic.Pointer[live]
 	path  session.PathID
+
+	missed session.Time // since then, its relay has not reached the exit; guarded by the session's mutex
 }
 
 // An offer is an accepted Hello on which the exit has not yet acted.

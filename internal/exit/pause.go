@@ -94,9 +94,8 @@ func (x *Exit) familyTrunks(c *cut, now session.Time) trunkView {
 // as the cut lasts.
 func (x *Exit) allowForCut(c *cut, now session.Time) {
 	trunks := x.familyTrunks(c, now)
-	all, ways := trunks.None, trunks.Ways
 	switch {
-	case !all && len(ways) == 0:
+	case !trunks.None && len(trunks.Ways) == 0:
 		*c = cut{}
 		return
 	case now < c.next:
@@ -105,14 +104,29 @@ func (x *Exit) allowForCut(c *cut, now session.Time) {
 		c.found = now
 	}
 	c.next = now + cutEvery
-	parted := func(b *binding) bool {
-		_, reaches := slices.BinarySearch(ways, b.route.Relay)
-		return !reaches
-	}
 	x.sessions.eachLive(func(s *live) {
-		if now := x.now(); now < s.ledger.Expiry() && (all || slices.ContainsFunc(s.paths, parted)) {
-			s.allowForDeafness(c.found-cutNoticed, now+cutEvery)
+		found := c.foundFor(s.paths, trunks, now)
+		if now := x.now(); found != session.Never && now < s.ledger.Expiry() {
+			s.allowForDeafness(found-cutNoticed, now+cutEvery)
 			s.flush(now)
 		}
 	})
+}
+
+// foundFor returns when the cut was found to take in the relay of one of these paths, or else Never.
+// A relay must be missed at two looks in a row. One whose clients have gone has nothing
+// to send, and so is missed until it has been asked.
+func (c *cut) foundFor(paths []*binding, trunks trunkView, now session.Time) session.Time {
+	found := session.Never
+	for _, b := range paths {
+		switch _, reaches := slices.BinarySearch(trunks.Ways, b.route.Relay); {
+		case reaches && !trunks.None:
+			b.missed = 0
+		case b.missed < c.found:
+			b.missed = now
+		default:
+			found = min(found, b.missed)
+		}
+	}
+	return found
 }

@@ -2,6 +2,7 @@ package pilot_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -162,4 +163,21 @@ func TestNoOrderOfThreeFaultsLosesASessionThatHasACopy(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnOldCutOfOtherRelaysClosesNoDestinationLate(t *testing.T) {
+	testkit.Slow(t)
+	w := newWorld(t, "clean", 1)
+	f := w.busy()
+	for _, r := range w.Invite.Relays {
+		if !w.hasUsed(r) {
+			w.primary().CutOff(r.Addr)
+		}
+	}
+	w.Run(20 * second)
+	used := w.Invite.Relays[slices.IndexFunc(w.Invite.Relays, w.hasUsed)].Addr
+	w.fault("blackout for=400s")
+	w.Run(100 * second)
+	w.primary().CutOffFor(used, 20*second)
+	w.until(205*second, "close", f.Closed)
 }

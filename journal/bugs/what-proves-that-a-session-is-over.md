@@ -23,7 +23,7 @@ Reading the code showed one more mistake. An expiry that a restarted primary ans
 
 **A first attempt** gave an absent session five minutes more after a pause or cut of 30 s. A tester of this fix, a model, showed an abandoned session's destination closed after 434 s (`cut-in-outage-closes-late`).
 It now has only until 10 s after the exit is back (`TestASilenceOfTheExitsWithinAnOutageClosesNoDestinationLate`).
-On real processes the case then gave 304, 313 and 319 s, so it still failed two runs of three. Those extra seconds have not been traced.
+On real processes the case then gave 304, 313 and 319 s, so it still failed two runs of three. Those extra seconds had [another cause](quiet-relays-passed-for-a-cut.md).
 A client that comes back and leaves again within one cut gains no time. The exit cannot tell it from one that never came back, and `TestAClientThatWasBackOnlyDuringACutHasFiveMinutesMore` is expected to fail.
 
 **Cost.** An abandoned session whose deadline falls in a pause or a cut keeps its destinations until 10 s after that ends, and five minutes longer at most.
