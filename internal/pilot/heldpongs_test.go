@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"larchway.example/larchway/client/report"
-	"larchway.example/larchway/internal/base/testkit"
 )
 
 // The takeover that these can cause takes a race which the simulator's TCP does not lose, so this counts the evidence itself.
@@ -25,7 +24,6 @@ func TestPongsThatTCPHeldThroughAnOutageAccuseNoExit(t *testing.T) {
 }
 
 func TestPongsThatTCPDeliversTogetherCountAsOne(t *testing.T) {
-	testkit.KnownIssue(t, "over lossy TCP, a client can leave a healthy exit that its standby cannot reach")
 	w := newWorld(t, "clean,block-udp=true", 1)
 	w.busy()
 	w.primary().Pause(10 * second)

@@ -9,6 +9,7 @@ import (
 	"larchway.example/larchway/internal/dial"
 	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/pilot/dialer"
+	"larchway.example/larchway/internal/pilot/failover"
 	"larchway.example/larchway/internal/pilot/pool"
 	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/session/health"
@@ -38,6 +39,7 @@ type link struct {
 	history     []change
 	path        session.PathStatus // of its newest join
 	revivedAt   Time               // when it last came back from a failure
+	bunchAt     Time               // when its latest bunch of pongs began
 	askedExitAt Time               // when an idle session's heartbeat last followed its keep-alive
 
 	// silentPongs have come since silentAt, while its paths were down and others were not.
@@ -294,7 +296,7 @@ func (p *Pilot) handlePong(now Time, l *link, payload []byte) {
 	}
 	// TCP delivers an outage's pongs all at once. No probe that the exit could have answered went with those.
 	if !l.Kind.Ordered() || l.State != pool.Failed && l.Ponged() >= l.revivedAt {
-		p.sessions.HandlePong(now, l.ID, l.path.State == session.Abandoned)
+		p.sessions.HandlePong(now, failover.Pong{On: l.ID, PathFailed: l.path.State == session.Abandoned, Bunched: l.bunched(now)})
 	}
 	for _, s := range p.sessions.All() {
 		if !l.Kind.Ordered() {
@@ -306,6 +308,18 @@ func (p *Pilot) handlePong(now Time, l *link, payload []byte) {
 			defer func() { p.roundAt, l.askedExitAt = now, now }()
 		}
 	}
+}
+
+// bunched takes a pong, and reports whether TCP may have held it along with the last. A loss holds up all
+// that follows it, and while TCP recovers from a failure, it does so for a round trip at a time.
+func (l *link) bunched(now Time) bool {
+	const together, recovery = 2 * time.Millisecond, 10 * time.Second
+	recovering := l.revivedAt > 0 && now < l.revivedAt+recovery
+	if l.Kind.Ordered() && (now < l.bunchAt+together || recovering && l.Ponged() < l.bunchAt) {
+		return true
+	}
+	l.bunchAt = now
+	return false
 }
 
 // heartbeatAfter returns how long after the last heartbeat another may follow l's keep-alive.

@@ -19,12 +19,17 @@ type answers struct {
 
 // A reading is a count of pongs, and the time during which they kept coming.
 type reading struct {
-	pongs int
-	time  time.Duration
+	pongs   int // each of which stands for a chance that an exit had to answer
+	bunched int // the others; see [Pong]
+	time    time.Duration
 }
 
-func (a *answers) add(now Time) {
-	a.pongs, a.ponged = a.pongs+1, now
+func (a *answers) add(now Time, p Pong) {
+	if a.ponged = now; p.Bunched {
+		a.bunched++
+	} else {
+		a.pongs++
+	}
 	a.extend(now)
 }
 
@@ -39,4 +44,6 @@ func (a *answers) extend(now Time) {
 // interrupt makes the next pong prove no stretch of time.
 func (a *answers) interrupt(now Time) { a.last = now - outageGap }
 
-func (a *answers) since(r reading) reading { return reading{a.pongs - r.pongs, a.time - r.time} }
+func (a *answers) since(r reading) reading {
+	return reading{a.pongs - r.pongs, a.bunched - r.bunched, a.time - r.time}
+}

@@ -143,7 +143,8 @@ func (a *arbiter) hear(r reading, standby bool, w join.Welcome) {
 func (a *arbiter) vouched() bool { return a.aliveTo-a.aliveFrom >= vouchAfter }
 
 // telling reports whether relays have answered so much that loss cannot explain a silence.
-func (r reading) telling() bool { return r.pongs >= leastPongs && r.time >= tellingTime }
+// Bunched pongs will do, since a long wait follows, and more pings would use up a carrier that freezes.
+func (r reading) telling() bool { return r.pongs+r.bunched >= leastPongs && r.time >= tellingTime }
 
 // convincing reports whether they have answered enough to bear out the standby's word.
 func (r reading) convincing() bool { return r.pongs >= leastPongs && r.time >= waitIfStandbySaysDead }

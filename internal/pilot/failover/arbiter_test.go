@@ -10,7 +10,7 @@ func TestAStandbyShortOfCPUIsBelievedOnlyOfAClosedPort(t *testing.T) {
 	for condition, gone := range map[join.Condition]bool{join.Silent: false, join.Refusing: false, join.Gone: true} {
 		var a arbiter
 		a.hear(reading{}, true, join.Welcome{HasCopy: true, Overloaded: true, Primary: condition})
-		if got := a.rule(reading{leastPongs, waitIfStandbySaysDead}, true, false); got.takeOver != gone {
+		if got := a.rule(reading{pongs: leastPongs, time: waitIfStandbySaysDead}, true, false); got.takeOver != gone {
 			t.Errorf("in condition %d, the ruling is %+v", condition, got)
 		}
 	}

@@ -247,7 +247,7 @@ func (s *Session) Overloaded() bool {
 func (m *Manager) NeedsPongs() bool {
 	return m.any(func(s *Session) bool {
 		r := s.evidence()
-		return s.Troubled && s.search == nil && (!r.telling() || s.sparing(r))
+		return s.Troubled && s.search == nil && (!r.telling() || s.sparing(r) || s.primaryStatus == standbySaysDead && !r.convincing())
 	})
 }
 
@@ -257,10 +257,18 @@ func (m *Manager) TakeoverAwaitsPongs() bool {
 	return m.NeedsPongs() && m.any(func(s *Session) bool { return s.Troubled && s.primaryStatus == standbySaysDead })
 }
 
+// A Pong is a relay's answer to a ping.
+type Pong struct {
+	On         joiner.CarrierID
+	PathFailed bool
+	// Bunched says that TCP delivered it along with another. The exit's answers to both may be in the next segment.
+	Bunched bool
+}
+
 // HandlePong takes a relay's answer to a ping. A primary that may be taken for
 // dead is probed once for each, as the arbiter assumes: a failed path, or an old
 // Hello, asks only once a second by itself.
-func (m *Manager) HandlePong(now Time, on joiner.CarrierID, failed bool) {
+func (m *Manager) HandlePong(now Time, p Pong) {
 	for _, s := range m.sessions {
 		if !s.Troubled || s.search != nil {
 			continue
@@ -268,19 +276,19 @@ func (m *Manager) HandlePong(now Time, on joiner.CarrierID, failed bool) {
 		if s.ease != 0 {
 			// One relay has just said that it cannot reach a primary that was taken for slow. The others
 			// say so only if they are given a packet, and a single one may be lost.
-			if now < s.noPrimary && s.missed && !s.Core.ExitOverloaded() && !slices.Contains(s.unreachedOn, on) {
+			if now < s.noPrimary && s.missed && !s.Core.ExitOverloaded() && !slices.Contains(s.unreachedOn, p.On) {
 				s.Core.Probe(now)
 			}
 			continue
 		}
 		accused := s.primaryStatus == standbySaysDead || s.primaryStatus == othersSayDead || s.sparing(s.evidence())
-		unheardFrom := s.unreached && !slices.Contains(s.unreachedOn, on) // this relay has yet to have its say
-		if accused || unheardFrom || s.primaryStatus == nobodyKnows && failed && m.NeedsPongs() && !m.host.Conditions(now).Congested {
+		unheardFrom := s.unreached && !slices.Contains(s.unreachedOn, p.On) // this relay has yet to have its say
+		if accused || unheardFrom || s.primaryStatus == nobodyKnows && p.PathFailed && m.NeedsPongs() && !m.host.Conditions(now).Congested {
 			s.Core.Probe(now)
-			s.Hurry(now, on)
+			s.Hurry(now, p.On)
 		}
 	}
-	m.answers.add(now)
+	m.answers.add(now, p)
 }
 
 // HandleNoExit takes a relay's word that it cannot reach an exit, and reports
