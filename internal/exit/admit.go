@@ -33,7 +33,7 @@ func (x *Exit) judge(r *join.Request, overloaded bool) (join.Welcome, fleet.Acco
 	if account.LinkState == fleet.LinkUnknown {
 		return x.gate.NotYet(x.env.Mesh, h.Intent, "the exit has not heard of this link"), fleet.Account{}
 	}
-	if w, barred := bar(x.standing(account), caughtUp); barred {
+	if w, barred := bar(x.standing(account), x.dateFor(h.Session), caughtUp); barred {
 		return w, account
 	}
 	seatInDoubt := (h.Intent == join.Start || h.Intent == join.Takeover) && x.displaceAbandoned(account, h.Intent == join.Start)

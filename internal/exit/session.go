@@ -43,6 +43,8 @@ type live struct {
 	socketsRest session.Time // their timers are not looked at before then
 	// closeAt is set once the session only lingers to deliver its last notes.
 	closeAt session.Time
+	// steadyUntil is when a jump of the wall clock starts to count against the account.
+	steadyUntil session.Time
 
 	seated atomic.Bool // it counts against its account's limit; read with no lock
 	// rollCall is set once that limit has been lowered. present is the limit since which
@@ -62,7 +64,7 @@ func (x *Exit) open(now session.Time, e *entry, o *offer) {
 	rate := int64(o.account.RateKbit) * 1000 / 8
 	s := &live{
 		entry: e, exit: x, account: o.account, opened: now, openedOn: time.Now(),
-		socketsAt: session.Never, closeAt: session.Never, leaving: leaving{next: session.Never},
+		socketsAt: session.Never, closeAt: session.Never, steadyUntil: session.Never, leaving: leaving{next: session.Never},
 		core: session.New(now, session.Config{
 			Role: session.Exit, Pool: x.memory.loans, Seed: x.random.Uint64(),
 			FirstStream: session.StreamID(o.hello.FirstStream), RateLimit: rate, ReadLimit: rate,

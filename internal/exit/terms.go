@@ -9,8 +9,12 @@ import (
 	"larchway.example/larchway/internal/session"
 )
 
-// clockSlack is how far the wall clock may gain on a session's without having jumped.
-const clockSlack = time.Minute
+const (
+	// clockSlack is how far the wall clock may gain on a session's without having jumped.
+	clockSlack = time.Minute
+	// jumpGrace is how long streams go on after a jump past their account's expiry.
+	jumpGrace = time.Hour
+)
 
 // standing takes an account's present terms.
 func (x *Exit) standing(a fleet.Account) accounts.Standing {
@@ -23,8 +27,8 @@ func (x *Exit) standing(a fleet.Account) accounts.Standing {
 
 // bar reports whether an account has been revoked or has run out. Only a revocation is final, so the rest
 // is not held against an account unless the exit had caught up before it read the terms.
-func bar(s accounts.Standing, caughtUp bool) (join.Welcome, bool) {
-	w, barred := s.Barred(time.Now())
+func bar(s accounts.Standing, date time.Time, caughtUp bool) (join.Welcome, bool) {
+	w, barred := s.Barred(date)
 	return w, barred && (caughtUp || w.Verdict == join.Revoked)
 }
 
@@ -64,8 +68,9 @@ func (s *live) checkAccount(now session.Time) bool {
 	s.account.Pool, s.account.Expires, s.account.QuotaMB = terms.Pool, terms.Expires, terms.QuotaMB
 	s.meter(0)
 	standing := s.exit.standing(terms)
-	w, barred := bar(standing, caughtUp)
-	called := s.followLimit(now, terms)
+	called := s.followClock(now)
+	w, barred := bar(standing, s.date(now), caughtUp)
+	called = s.followLimit(now, terms) || called
 	if !barred {
 		w, barred = s.contestSeat(now, terms)
 	}
@@ -82,7 +87,7 @@ func (s *live) checkAccount(now session.Time) bool {
 	}
 	s.told.revoked, s.closeAt = true, min(s.closeAt, now+revokedLinger)
 	s.reseat()
-	if barred && !s.barredByAJump(now, w) {
+	if barred && (w.Verdict != join.Refused || !s.expiredByAJump(now)) {
 		s.core.SetNote(now, join.NoteRevoked, []byte(w.Reason))
 	} else {
 		s.askToLeave(now, now) // the account may still be good, so its client must not stop
@@ -96,8 +101,46 @@ func (s *live) checkAccount(now session.Time) bool {
 	return true
 }
 
-// barredByAJump reports whether the account has expired only because the wall clock has jumped since
-// the session opened. Either reading may be the wrong one, so the client should ask other exits.
-func (s *live) barredByAJump(now session.Time, w join.Welcome) bool {
-	return w.Verdict == join.Refused && s.account.Expired(time.Now()) && !s.account.Expired(s.openedOn.Add(now-s.opened+clockSlack))
+// steadyDate is what the wall clock would show at most, had it not jumped since the session opened.
+func (s *live) steadyDate(now session.Time) time.Time {
+	return s.openedOn.Add(now - s.opened + clockSlack)
+}
+
+// expiredByAJump reports whether the account has expired only because the wall clock has jumped.
+func (s *live) expiredByAJump(now session.Time) bool {
+	return s.account.Expired(time.Now()) && !s.account.Expired(s.steadyDate(now))
+}
+
+// followClock drains a session after such a jump, and reports whether it has just begun to.
+// Either reading may be the wrong one, so other exits should judge the account.
+func (s *live) followClock(now session.Time) bool {
+	switch {
+	case !s.expiredByAJump(now):
+		s.steadyUntil = session.Never
+	case s.steadyUntil == session.Never:
+		if s.steadyUntil = now + jumpGrace; !s.told.leave {
+			s.askToLeave(now, s.steadyUntil)
+			s.reseat()
+		}
+		return true
+	}
+	return false
+}
+
+// date returns the time by which the session's account is judged.
+func (s *live) date(now session.Time) time.Time {
+	if now < s.steadyUntil && s.expiredByAJump(now) {
+		return s.steadyDate(now)
+	}
+	return time.Now()
+}
+
+// dateFor is date for the session that a Hello names, which need not be live here.
+func (x *Exit) dateFor(id join.SessionID) time.Time {
+	e := x.sessions.lock(id)
+	defer x.sessions.unlock(e)
+	if e.live == nil {
+		return time.Now()
+	}
+	return e.live.date(x.now())
 }
