@@ -216,10 +216,12 @@ func (s *Session) handleDrain(now Time, n join.Drain) {
 }
 
 // logDrains logs each once its session has taken its last new stream, which in an
-// upgrade is only when the next has started.
+// upgrade is only when the next has started. One that has had to take more is logged again.
 func (m *Manager) logDrains() {
 	for _, s := range m.sessions {
-		if s.draining && !s.former && s != m.opener() {
+		if s == m.opener() {
+			s.former = s.former && s.relinked
+		} else if s.draining && !s.former {
 			s.log(report.Event{Name: report.ExitDraining, Exit: s.exit})
 			s.former = true
 		}
