@@ -53,10 +53,10 @@ func (x *Exit) judge(r *join.Request, overloaded bool) (join.Welcome, fleet.Acco
 	switch w.Verdict {
 	case join.Answer:
 		w.Overloaded = !x.hasCPU()
-		if w.PrimaryParted = w.HasCopy && len(primary.Ways) > 0; w.PrimaryParted {
+		if w.PrimaryParted = len(primary.Ways) > 0; w.PrimaryParted {
 			w.Ways = x.relaysAmong(account, primary.Ways)
 		}
-		if w.HasCopy && linked && !w.PrimaryParted && x.mesh != nil {
+		if linked && !w.PrimaryParted && x.mesh != nil {
 			x.mesh.Doubt(h.Primary) // it misses a relay only once it has sent to it
 		}
 		if w.HasCopy && !w.Primary.Heard() && h.Standby == x.self.ID {

@@ -317,3 +317,20 @@ func TestARestartedStandbyGetsItsCopyBack(t *testing.T) {
 		return w.until(2*time.Minute, "the first again", func() bool { return w.standby() == first })
 	})
 }
+
+// The dial would have saved every stream, had that relay not been blocked, and only a dial can show that it is.
+func TestAFailoverNeedsNoDialThoughTheOnlyDetourIsBlocked(t *testing.T) {
+	testkit.KnownIssue(t, "a failover costs a dial if the only relay that reaches the primary is blocked for the client")
+	w := newWorld(t, "clean", 1)
+	w.busy()
+	w.Run(time.Minute)
+	for _, r := range w.Invite.Relays {
+		if !w.hasUsed(r) {
+			w.fault("burn relay=" + r.Addr.String())
+		}
+	}
+	dials := w.count(report.Dial)
+	w.cutOffAllButAnUnusedRelay()
+	w.until(15*second, "failover", func() bool { return w.count(report.Failover) > 0 })
+	w.expect(report.Dial, dials)
+}

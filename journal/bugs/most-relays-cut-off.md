@@ -50,7 +50,7 @@ And once, with 12 fleets on three cores, streams stalled for over 5 s after the 
 A dial can still come before a failover in three cases. In each, to hold it back would strand a client whose own relays are at fault.
 
 - No exit answers for 6 s, as when one of two is dead and the other paused (`lab sim failover`, seeds 2702490, 2711268 and 2714996). `TestAFailoverNeedsNoDialThoughNoExitAnswersAtFirst` is expected to fail.
-- The relay that reaches the primary is blocked for this client.
+- The relay that reaches the primary is blocked for this client. `TestAFailoverNeedsNoDialThoughTheOnlyDetourIsBlocked` is expected to fail.
 - The partition spreads to the relay that the client dials. `TestAFailoverNeedsNoDialThoughThePartitionSpreads` is expected to fail.
 
 ## A young client's reserve

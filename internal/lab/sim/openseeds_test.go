@@ -6,11 +6,10 @@ import (
 	"larchway.example/larchway/internal/base/testkit"
 )
 
-// Each of these open bugs takes several faults at once, or a long run of losses. A sweep found its seed.
+// Each of these bugs, open or fixed, takes several faults at once, or a long run of losses. A sweep found its seed.
 
 func TestAFailoverNeedsNoDialThoughTheStandbyFallsSilentToo(t *testing.T) {
 	t.Parallel()
-	testkit.KnownIssue(t, "a failover can cost a dial if the standby falls silent just after the primary")
 	rerun(t, "failover", 591001944)
 }
 
@@ -22,7 +21,6 @@ func TestAFailoverNeedsNoDialThoughThePrimaryDiesBehindAPartition(t *testing.T) 
 
 func TestAWayToThePrimaryIsFoundSoonThoughTheStandbyIsCutOffToo(t *testing.T) {
 	t.Parallel()
-	testkit.KnownIssue(t, "streams can wait over 30 s while most relays are cut off from both of a session's exits")
 	rerun(t, "failover", 591001342)
 }
 
@@ -34,7 +32,6 @@ func TestAPrimaryThatOneRelayStillReachesKeepsItsSession(t *testing.T) {
 
 func TestTheEventsShowThatAStreamWasLostWithADrainingSession(t *testing.T) {
 	t.Parallel()
-	testkit.KnownIssue(t, "streams can go to the old session after exit_draining, so the events do not show that they ended with it")
 	rerun(t, "chaos", 591000324)
 }
 
@@ -46,7 +43,6 @@ func TestASessionSoonResumesOnANewCarrierAtHeavyLoss(t *testing.T) {
 
 func TestNewStreamsMoveThoughANewSessionsExitRestartsBesideASilentOne(t *testing.T) {
 	t.Parallel()
-	testkit.KnownIssue(t, "if a new session's exit restarts while another exit is silent, new streams can wait over 5 s")
 	rerun(t, "failover", 592002182)
 }
 

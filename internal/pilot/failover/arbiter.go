@@ -112,7 +112,7 @@ func (a *arbiter) hear(r reading, standby bool, w join.Welcome) {
 		return
 	}
 	if standby {
-		if a.standbyMissed && r.time >= a.standbyHeard+vouchGap && w.Primary != join.Gone {
+		if a.standbyAway(r) && w.Primary != join.Gone {
 			a.spared = r.time + waitAfterReturn
 		}
 		a.standbyHeard, a.standbyMissed = r.time, false
@@ -139,6 +139,11 @@ func (a *arbiter) hear(r reading, standby bool, w join.Welcome) {
 	}
 }
 
+// standbyAway reports whether the standby has stopped answering, and relays miss it too.
+func (a *arbiter) standbyAway(r reading) bool {
+	return a.standbyMissed && r.time >= a.standbyHeard+vouchGap
+}
+
 // vouched reports whether the primary has been called alive for so long that it is.
 func (a *arbiter) vouched() bool { return a.aliveTo-a.aliveFrom >= vouchAfter }
 
@@ -162,6 +167,9 @@ type ruling struct {
 // rule decides, given how much relays have answered since the primary was last
 // heard, whether a user may be waiting, and whether the primary last said that it was overloaded.
 func (a *arbiter) rule(r reading, inUse, overloaded bool) ruling {
+	if a.fromStandby && a.primaryStatus <= saidAlive && a.standbyAway(r) {
+		a.fromStandby, a.copied = false, false // other exits know better by now
+	}
 	ruled := a.weigh(r, inUse, overloaded)
 	if r.time < a.spared {
 		a.lastChance = r.pongs + leastPongs

@@ -133,11 +133,7 @@ func (s *Session) planSearch(now Time) {
 	}
 	elapsed := s.m.answers.since(q.began).time
 	if slices.Contains(s.denied, s.exit) && q.intent == join.Takeover && !s.emptied && s.mayHold(s.standby) && elapsed >= standbyAway {
-		if s.standbyRefusing {
-			s.endDeadStreams(now)
-		} else if q.candidate(s.exit) == nil && !s.m.dir.IsRetired(s.exit) { // it may since have restarted, or tried that port
-			q.asked = append(q.asked, &candidate{exit: s.exit, giveUp: elapsed + exitPatience})
-		}
+		s.awaitStandby(now, elapsed)
 	}
 	open, waiting := 0, false
 	for _, c := range q.asked {
@@ -177,6 +173,21 @@ func (s *Session) planSearch(now Time) {
 				s.Greet(now, c.exit, joiner.Inquiry)
 			}
 		}
+	}
+}
+
+// awaitStandby is for a standby that is slow to answer, once the primary is known to have lost the session.
+func (s *Session) awaitStandby(now Time, elapsed time.Duration) {
+	q := s.search
+	if s.standbyRefusing {
+		s.endDeadStreams(now)
+		return
+	}
+	if q.candidate(s.exit) == nil && !s.m.dir.IsRetired(s.exit) { // it may since have restarted, or tried that port
+		q.asked = append(q.asked, &candidate{exit: s.exit, giveUp: elapsed + exitPatience})
+	}
+	if c := q.candidate(s.standby); c != nil && elapsed < c.unreached && s.Core.HasUnsent() {
+		s.stepAside(now)
 	}
 }
 

@@ -123,9 +123,11 @@ func (s *Session) planSilence(now Time) {
 }
 
 func (s *Session) handlePrimaryStatus(now Time, j *joiner.Join, w join.Welcome, keys *join.Keys) {
+	if j.Exit == s.standby || !s.fromStandby {
+		s.ways = ways{known: w.PrimaryParted, relays: w.Ways}
+	}
 	if j.Exit == s.standby {
-		s.offer, s.ways = offer{}, ways{known: w.PrimaryParted, relays: w.Ways}
-		if keys != nil {
+		if s.offer = (offer{}); keys != nil {
 			s.offer = offer{j, w, keys}
 		}
 	}

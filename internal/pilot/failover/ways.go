@@ -7,7 +7,7 @@ import (
 	"larchway.example/larchway/internal/pilot/joiner"
 )
 
-// A primary that some relays cannot reach says, through its standby, which can. The client
+// A primary that some relays cannot reach says, through other exits, which can. The client
 // then dials one of those and keeps its streams, or fails over with no dial if it knows none.
 
 // way is the best way to the primary that the client has.
@@ -20,7 +20,7 @@ const (
 	noWay
 )
 
-// ways is the standby's last word on that.
+// ways is the standby's last word on that, or while it is silent, any exit's.
 type ways struct {
 	known   bool
 	relays  []fleet.NodeID
