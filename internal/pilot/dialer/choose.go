@@ -179,8 +179,11 @@ func (s *Situation) choose(w *want) {
 	}
 	routes := s.routes(relay.Addr)
 	way, _ := s.bestWay(w, relay)
-	if way.Kind != w.Dial.Kind || relay.TLSOnly {
-		w.Dial.Patience = max(w.Dial.Patience, longDial)
+	switch {
+	case w.lastCall && listens(w.Dial.Kind) && !listens(way.Kind):
+		w.Dial.Patience, w.Dial.Longer = singleShot, 0 // its repeats would take the places of later slots
+	case !w.lastCall && (way.Kind != w.Dial.Kind || relay.TLSOnly):
+		w.Dial.Patience = max(w.Dial.Patience, min(longDial, w.longest))
 	}
 	w.Dial.Relay, w.Dial.Route = *relay, routes[w.uplink%len(routes)]
 	w.Dial.Kind, w.Dial.Name, w.Dial.Hello = way.Kind, way.Name, way.Hello

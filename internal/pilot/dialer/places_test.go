@@ -2,6 +2,7 @@ package dialer
 
 import (
 	"fmt"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -100,5 +101,22 @@ func TestTheLastCallDoesNotWaitForADialToTheSameAddress(t *testing.T) {
 	s.Now += 100 * time.Millisecond // its jitter
 	if plan := Next(s); plan.At > s.Now || plan.Dial.Relay.Addr != c.Relay.Addr {
 		t.Errorf("the next dial goes to %v at %v", plan.Dial.Relay.Addr, plan.At)
+	}
+}
+
+// A longer dial would take the places of the slots after it, which may be another uplink's.
+func TestALastDialKeepsToItsSlotBehindACDN(t *testing.T) {
+	for _, slot := range sharedCalls[carrier.UDP] {
+		s := newSituation(1, ways.Advice{})
+		s.Directory.Relays()[0].TLSOnly = true
+		s.Routes = map[netip.Addr][]dial.Route{relay(0).Addr(): {{}, {Device: "second"}}}
+		s.Deadline, s.History.count = 5*time.Minute, quickDials
+		s.Now = s.Deadline - slot.before
+		s.History.last = s.Now - time.Second
+		s.History.Planned(s.Now, new(Next(s)))
+		s.Now += 100 * time.Millisecond // its jitter
+		if plan := Next(s); plan.At > s.Now || plan.Dial.Patience > slot.patience {
+			t.Errorf("the dial at %v lasts %v", plan.At, plan.Dial.Patience)
+		}
 	}
 }
