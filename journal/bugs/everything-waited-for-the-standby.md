@@ -8,6 +8,8 @@
 | Most relays were cut off from both exits. The client dialled at random, and streams waited 33 s. | Only an exit with a copy named the relays that reach the primary, though every exit knows them. | Any exit names them, and is believed while the standby is silent. | `TestAnyExitNamesTheRelaysThatReachThePrimary` |
 | The primary restarted while its standby was cut off, and new streams waited 16 s. | They waited up to 25 s for the standby, although they needed nothing that it held. | After 3 s they go to a second session, if relays cannot reach the standby. The old session still waits for its offsets. | `TestNewStreamsDoNotWaitForAStandbyOnceThePrimaryHasRestarted` |
 
+The first fix at first also let the word of a new standby lapse when relays missed the old one, which cost a dial in one of 600 seeds (`TestAFailoverNeedsNoDialThoughTheCopyMovesMeanwhile`).
+
 **Cost.** While a standby is silent, another exit's word can steer a client's dials among its own relays. A standby that is away for just over 3 s leaves the client with two sessions for a moment.
 
 ## Two seeds that no client could pass

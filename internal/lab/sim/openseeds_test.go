@@ -57,3 +57,8 @@ func TestStreamsSoonMoveThoughEveryDetourFreezes(t *testing.T) {
 	testkit.KnownIssue(t, "streams can wait over 15 s for a failover if the only relays that reach the primary freeze")
 	rerun(t, "failover", 730000213)
 }
+
+func TestAFailoverNeedsNoDialThoughTheCopyMovesMeanwhile(t *testing.T) {
+	t.Parallel()
+	rerun(t, "failover", 910000010)
+}

@@ -206,6 +206,8 @@ func (a *arbiter) weigh(r reading, inUse, overloaded bool) ruling {
 		wait, redial = waitIfAlive, r.time >= redialIfAlive && (a.vouched() || r.time >= a.aliveTo+redialIfNobodyKnows)
 		if a.fromStandby {
 			wait, redial = a.weighPartition(r, redial)
+		} else if a.standbyHeard > 0 && a.way != detour {
+			redial = redial && r.time >= a.standbyHeard+redialIfNobodyKnows // it may only be restarting
 		}
 	}
 	ask := inUse || a.doubted

@@ -312,7 +312,7 @@ func (m *Manager) HandleNoExit(now Time, on joiner.CarrierID, exit uint16) (prim
 				}
 			}
 		case exit == s.standby:
-			s.noStandby, s.standbyMissed = now+noExitLife, true
+			s.noStandby, s.standbyMissed = now+noExitLife, exit == cmp.Or(s.keeper, exit)
 		}
 	}
 	return primary
