@@ -67,11 +67,16 @@ func (l layout) withBridgeChains(use func([]chain) error) error {
 }
 
 // rules let the hosts of the machine's own LAN reach each other, whatever their addresses. Its containers
-// and virtual machines may still ask no resolver there, as its own programs may not.
+// and virtual machines may still ask no resolver there, as its own programs may not. Nor may they
+// reach public addresses until it is served, since it may be a second provider's network.
 func (p port) rules(local string) (rules []rule) {
 	if p.lan != nil {
+		limits := local
+		if p.served {
+			limits = noLookUpsChain
+		}
 		for _, kind := range []string{containerKind, machineKind} {
-			rules = append(rules, jump("from a "+kind+" to "+p.name, noLookUpsChain, leavesBy(p.name), comesByKind(kind)))
+			rules = append(rules, jump(limits+" from a "+kind+" to "+p.name, limits, leavesBy(p.name), comesByKind(kind)))
 		}
 	}
 	for _, subnet := range p.lan {
@@ -84,7 +89,7 @@ const lanComment = "to %s by %s"
 
 // lanAt returns the subnets of the downlinks that a port belongs to: its bridge, and the VLANs on that. With no uplink in
 // sight, such a link may be about to become it. It must then be served, or have been a LAN before the line dropped.
-func (l layout) lanAt(p port, links []netlink.Link) (lan []netip.Prefix) {
+func (l layout) lanAt(p port, links []netlink.Link) (lan []netip.Prefix, served bool) {
 	if l.uplinks == nil {
 		lan = formerLANAt(p.name)
 	}
@@ -93,7 +98,7 @@ func (l layout) lanAt(p port, links []netlink.Link) (lan []netip.Prefix) {
 		if isOnBridge := is.Index == p.bridge || is.ParentIndex == p.bridge && is.NetNsID < 0; !isOnBridge || l.uplinks == nil && !l.served[is.Name] {
 			continue
 		}
-		lan = append(lan, l.subnets[is.Name]...)
+		lan, served = append(lan, l.subnets[is.Name]...), served || l.served[is.Name]
 		for _, g := range l.publicGuests {
 			if g.link == is.Name {
 				lan = append(lan, g.subnet)
@@ -101,7 +106,7 @@ func (l layout) lanAt(p port, links []netlink.Link) (lan []netip.Prefix) {
 		}
 	}
 	slices.SortFunc(lan, netip.Prefix.Compare)
-	return slices.Compact(lan)
+	return slices.Compact(lan), served
 }
 
 // formerLANAt returns the subnets that the firewall has for a port, perhaps from an earlier client.

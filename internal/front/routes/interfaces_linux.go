@@ -42,6 +42,8 @@ type port struct {
 	bridge int
 	// lan has the subnets of the port's bridge, if the machine is their way out.
 	lan []netip.Prefix
+	// served says that hosts there have been seen to take that way.
+	served bool
 }
 
 func interfaces() (layout, error) { return layoutBy(summarize, servedLinks()) }
@@ -107,7 +109,7 @@ func layoutBy(readRoutes func() (*summary, error), served map[string]bool) (l la
 		}
 	}
 	for i, p := range l.ports {
-		l.ports[i].lan = l.lanAt(p, links)
+		l.ports[i].lan, l.ports[i].served = l.lanAt(p, links)
 	}
 	return l, nil
 }

@@ -267,3 +267,16 @@ func TestTheHostsOfAVLANReachEachOtherAndASecondRoutersPrefix(t *testing.T) {
 	sendUntilHeard(t, c, "172.20.2.2", dnsPort, listenIn(t, server, ":53"))
 	sendUntilHeard(t, c, "2001:db8:aa:10::5", 8000, listenIn(t, server, ":8000"))
 }
+
+func TestAContainerOnASecondProvidersBridgeReachesNoSiteThere(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	_, provider := homeNetwork(t)
+	guest := attach(t, "box", 3)
+	ip(t, "link set box master br0")
+	ip(t, "addr add 192.0.2.7/24 dev br0")
+	testkit.Check(t, guest.IP("addr add 172.20.2.4/24 dev eth0\nroute replace default via 172.20.2.2"))
+	testkit.Check(t, Block())
+	expectFirstOut(t, guest, provider, ":631")
+}

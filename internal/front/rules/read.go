@@ -195,6 +195,9 @@ func (s *Set) addColumns(action Action, ip netip.Addr, rest []string, commas boo
 		if slices.ContainsFunc(rest, isEntry) {
 			return errOneALine
 		}
+		if p, err := netip.ParsePrefix(ip.String() + "/" + rest[0]); err == nil && p == p.Masked() && p.Bits() <= ip.BitLen()-8 {
+			return errors.New("it may be a range; put a slash before its length")
+		}
 		return s.add(action, ip.String())
 	}
 	names := slices.DeleteFunc(rest, func(word string) bool { return isAddr(word) || !strings.ContainsAny(word, "."+otherDots) })

@@ -169,3 +169,11 @@ func TestAClashRuleWithAnotherPolicyIsAnException(t *testing.T) {
 		}
 	}
 }
+
+func TestARangeInTwoColumnsIsNotTakenForOneAddress(t *testing.T) {
+	for line, loads := range map[string]bool{"192.0.2.0 24": false, "2001:db8::,32": false, "192.0.2.0 3": true, "192.0.2.7 24": true} {
+		if err := new(Set).ReadList(Tunnel, strings.NewReader(line), nil); (err == nil) != loads {
+			t.Errorf("%s: %v", line, err)
+		}
+	}
+}
