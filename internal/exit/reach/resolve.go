@@ -125,8 +125,16 @@ type flightKey struct {
 }
 
 func (r *resolver) ask(ctx context.Context, sockets Sockets, q question) (dnsstub.Answer, error) {
+	found, joined, err := r.share(ctx, sockets, q)
+	if joined && os.IsTimeout(err) { // the server may have come back since that flight last asked
+		found, _, err = r.share(ctx, sockets, q)
+	}
+	return found, err
+}
+
+func (r *resolver) share(ctx context.Context, sockets Sockets, q question) (_ dnsstub.Answer, joined bool, _ error) {
 	if err := sockets.BeginQuestion(ctx, q.name); err != nil {
-		return dnsstub.Answer{}, err
+		return dnsstub.Answer{}, false, err
 	}
 	key := flightKey{sockets, q}
 	f, isNew := r.join(key)
@@ -137,9 +145,9 @@ func (r *resolver) ask(ctx context.Context, sockets Sockets, q question) (dnsstu
 	}
 	select {
 	case <-f.ended:
-		return f.found, f.err
+		return f.found, !isNew, f.err
 	case <-ctx.Done():
-		return dnsstub.Answer{}, ctx.Err()
+		return dnsstub.Answer{}, false, ctx.Err()
 	}
 }
 

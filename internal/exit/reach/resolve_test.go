@@ -21,6 +21,7 @@ var slowServer = netip.MustParseAddrPort("192.0.2.53:53")
 type slowNetwork struct {
 	spares
 	delay time.Duration
+	back  time.Time // before which it is silent
 	open  atomic.Int32
 }
 
@@ -36,7 +37,8 @@ func (n *slowNetwork) DialResolver(_ context.Context, _ netip.Addr, server strin
 		var m dnsmessage.Message
 		buf := make([]byte, 512)
 		size, _ := theirs.Read(buf)
-		if time.Sleep(n.delay); m.Unpack(buf[:size]) == nil {
+		isBack := !time.Now().Before(n.back)
+		if time.Sleep(n.delay); isBack && m.Unpack(buf[:size]) == nil {
 			m.Response, m.Answers = true, recordsIn([]string{"slow.test. A 192.0.2.1"}, m.Questions[0])
 			_, _ = theirs.Write(testkit.Must(m.Pack()))
 		}
@@ -83,6 +85,18 @@ func TestASlowResolversFirstAnswerCounts(t *testing.T) {
 		_, err := r.ask(t.Context(), &slowNetwork{delay: 2100 * time.Millisecond}, question{"slow.test.", ipv4})
 		if took := time.Since(began); err != nil || took > 3*time.Second {
 			t.Errorf("after %v: %v", took, err)
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
+func TestWhoAsksAfterAnOutageDoesNotShareItsFailure(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, network := &resolver{server: slowServer}, &slowNetwork{back: time.Now().Add(4 * time.Second)}
+		go func() { _, _ = r.ask(t.Context(), network, question{"slow.test.", ipv4}) }()
+		time.Sleep(5 * time.Second)
+		if _, err := r.ask(t.Context(), network, question{"slow.test.", ipv4}); err != nil {
+			t.Error(err)
 		}
 		time.Sleep(time.Minute)
 	})

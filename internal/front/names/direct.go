@@ -111,7 +111,11 @@ func (r *Resolver) lookUpWhole(ctx context.Context, name string, forGuest bool) 
 	} else if r.isForSystem(name) {
 		return r.system(ctx, name+".")
 	}
-	switch found := r.searchOnce(ctx, name, forGuest); {
+	found, joined := r.searchOnce(ctx, name, forGuest)
+	if joined && found.isSilence() { // the server may have come back since that search last asked
+		found, _ = r.searchOnce(ctx, name, forGuest)
+	}
+	switch {
 	case found.err != nil:
 		return nil, &net.DNSError{UnwrapErr: found.err, Err: found.err.Error(), Name: name, IsTimeout: found.isSilence()}
 	case len(found.addrs) == 0:
@@ -122,18 +126,18 @@ func (r *Resolver) lookUpWhole(ctx context.Context, name string, forGuest bool) 
 }
 
 // searchOnce has all who want a name at one time share a search. A forwarder cannot merge their probes, and has few places for them.
-func (r *Resolver) searchOnce(ctx context.Context, name string, forGuest bool) result {
-	settings := r.settings()
+func (r *Resolver) searchOnce(ctx context.Context, name string, forGuest bool) (_ result, joined bool) {
+	settings, led := r.settings(), false
 	shared := r.searches.DoChan(fmt.Sprintln(name, forGuest, settings.Servers), func() (any, error) {
 		s := search{Resolver: r, name: name, timeout: settings.Timeout, passedOn: forGuest}
-		s.ask = s.askForAddresses
+		s.ask, led = s.askForAddresses, true
 		return s.inTurn(context.WithoutCancel(ctx), settings.Servers, maxForwarders), nil
 	})
 	select {
 	case found := <-shared:
-		return found.Val.(result)
+		return found.Val.(result), !led
 	case <-ctx.Done():
-		return result{err: ctx.Err()}
+		return result{err: ctx.Err()}, false
 	}
 }
 

@@ -112,22 +112,8 @@ func (r *Resolver) ServeNoWindows() { r.standIns.spareOnly = true }
 func (r *Resolver) KeepPlace(stateDir string) { r.standIns.keepPlaceIn(stateDir) }
 
 // Withhold keeps addresses from becoming stand-ins. Give it the machine's own subnets, since a
-// guest's packets to those never come to the device. Call it after KeepStandIns.
-func (r *Resolver) Withhold(subnets ...netip.Prefix) {
-	r.standIns.mu.Lock()
-	defer r.standIns.mu.Unlock()
-	for _, subnet := range subnets {
-		if !subnet.Overlaps(usualRange) {
-			continue
-		} else if subnet.Bits() < usualRange.Bits() {
-			subnet = usualRange
-		}
-		for addr := subnet.Masked().Addr(); subnet.Contains(addr); addr = addr.Next() {
-			r.standIns.forgetLocked(r.standIns.byAddr[addr])
-			r.standIns.markLocked(addr, inUse)
-		}
-	}
-}
+// guest's packets to those never come to the device. Call it after KeepStandIns. Each call replaces the last.
+func (r *Resolver) Withhold(subnets ...netip.Prefix) { r.standIns.withhold(subnets) }
 
 // Close finishes with the files of KeepStandIns and KeepPlace.
 func (r *Resolver) Close() { r.standIns.close() }

@@ -2,6 +2,7 @@ package names
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"larchway.example/larchway/internal/base/dest"
@@ -53,16 +54,26 @@ func (r *Resolver) noteNear(name string) {
 // nearOnes returns those IPv4 addresses of a direct name by which a guest must reach it.
 func (r *Resolver) nearOnes(name string, addrs []netip.Addr) (near []netip.Addr) {
 	_, hasRule := r.ruleFor(name)
-	for _, addr := range r.deciding(name, addrs) {
+	addrs = r.deciding(name, addrs)
+	if slices.ContainsFunc(addrs, isPrivate) && slices.ContainsFunc(addrs, isPublic) && !slices.ContainsFunc(addrs, r.LANs.IsNear) {
+		return nil // a site with a stray private record
+	}
+	for _, addr := range addrs {
 		if action, _ := r.rule(dest.Addr{IP: addr}); !addr.Is4() || !hasRule && action != rules.Direct {
 			continue
 		}
-		if r.IsReachedByAddress(addr) || addr.IsGlobalUnicast() && r.Bypass != nil && r.Bypass.IsOwn(addr) {
+		if r.IsReachedByAddress(addr) || r.isOwn(addr) {
 			near = append(near, addr)
 			r.noteNear(name)
 		}
 	}
 	return near
+}
+
+func isPublic(addr netip.Addr) bool { return addr.Is4() && addr.IsGlobalUnicast() && !isPrivate(addr) }
+
+func (r *Resolver) isOwn(addr netip.Addr) bool {
+	return addr.IsGlobalUnicast() && r.Bypass != nil && r.Bypass.IsOwn(addr)
 }
 
 // IsReachedByAddress reports whether a host is on the machine's own networks, or private and direct.

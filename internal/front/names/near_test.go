@@ -65,3 +65,11 @@ func TestTheMachinesOwnNameHasItsAddressButNotLoopback(t *testing.T) {
 		t.Errorf("it is at %v", got)
 	}
 }
+
+func TestAStrayPrivateRecordHidesNoPublicOne(t *testing.T) {
+	r := ruled(t, rules.Direct, "")
+	r.LANs = nowhere{}
+	if got := r.nearOnes("shop.test", []netip.Addr{netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("10.20.30.40")}); got != nil {
+		t.Errorf("it is at %v", got)
+	}
+}

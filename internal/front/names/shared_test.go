@@ -3,8 +3,11 @@ package names
 import (
 	"context"
 	"net/netip"
+	"os"
 	"sync/atomic"
+	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/net/dns/dnsmessage"
@@ -55,4 +58,25 @@ func TestConnectionsToOneNameShareASearch(t *testing.T) {
 	if c.expect("site.test", "[192.0.2.1]"); m.searches.Load() > 2 {
 		t.Errorf("there were %d searches", m.searches.Load())
 	}
+}
+
+// A cutOffMachine can open no socket.
+type cutOffMachine struct{ stalledMachine }
+
+func (*cutOffMachine) Exempt(string, string, syscall.RawConn) error { return os.ErrDeadlineExceeded }
+
+func TestWhoJoinsASearchThatFailsSearchesAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, m := capture(t, time.Minute), &cutOffMachine{stalledMachine{goOn: make(chan struct{})}}
+		c.Bypass = m
+		c.use(router)
+		for range 2 {
+			go func() { _, _ = c.LookUpDirect(t.Context(), "site.test") }()
+			synctest.Wait()
+		}
+		close(m.goOn)
+		if time.Sleep(time.Hour); m.searches.Load() != 2 {
+			t.Errorf("there were %d searches", m.searches.Load())
+		}
+	})
 }

@@ -41,6 +41,7 @@ type standIns struct {
 	lastUsed  *[1 << 16]uint16
 	place     place
 	former    formerAddrs
+	withheld  map[uint16]uint16 // the day that each such address had
 	spareOnly bool
 	ranOut    uint16    // the latest day on which none was free
 	seed      []byte    // of the spare addresses' shuffle
@@ -91,6 +92,29 @@ func (t *standIns) lastUsedLocked() *[1 << 16]uint16 {
 func (t *standIns) markLocked(addr netip.Addr, day uint16) {
 	if usualRange.Contains(addr) {
 		t.lastUsedLocked()[numberOf(addr)] = max(day, 1)
+	}
+}
+
+func (t *standIns) withhold(subnets []netip.Prefix) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	days := t.lastUsedLocked()
+	for number, day := range t.withheld {
+		days[number] = day
+	}
+	t.withheld, t.ranOut = map[uint16]uint16{}, 0
+	for _, subnet := range subnets {
+		if !subnet.Overlaps(usualRange) {
+			continue
+		} else if subnet.Bits() < usualRange.Bits() {
+			subnet = usualRange
+		}
+		for addr := subnet.Masked().Addr(); subnet.Contains(addr); addr = addr.Next() {
+			t.forgetLocked(t.byAddr[addr])
+			if number := numberOf(addr); days[number] != inUse {
+				t.withheld[number], days[number] = days[number], inUse
+			}
+		}
 	}
 }
 

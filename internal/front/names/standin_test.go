@@ -170,11 +170,13 @@ func TestAStandInThatIsInUseOutlastsARestartAtAnyMoment(t *testing.T) {
 
 func TestTheMachinesOwnAddressIsNoStandIn(t *testing.T) {
 	r, free := new(Resolver), netip.MustParseAddr("198.19.7.7")
+	var own []netip.Prefix
 	for addr := usualRange.Addr(); usualRange.Contains(addr); addr = addr.Next() {
 		if addr != free {
-			r.Withhold(netip.PrefixFrom(addr, 32))
+			own = append(own, netip.PrefixFrom(addr, 32))
 		}
 	}
+	r.Withhold(own...)
 	if first, second := r.standIns.assign("a.test"), r.standIns.assign("b.test"); first != free || !spareRange.Contains(second) {
 		t.Errorf("%v and %v were given out", first, second)
 	}
@@ -238,5 +240,14 @@ func TestARestoredStateFolderRepeatsNoStandIn(t *testing.T) {
 	testkit.KnownIssue(t, "after a client's state folder is put back from a copy, a stand-in that a program kept can by chance lead to another site")
 	if n := repeatsAfterARestore(t, 8000); n > 0 {
 		t.Errorf("%d addresses now lead to another name", n)
+	}
+}
+
+func TestASubnetThatHasGoneIsNoLongerWithheld(t *testing.T) {
+	r := new(Resolver)
+	r.Withhold(usualRange, usualRange)
+	r.standIns.assign("a.test")
+	if r.Withhold(); !usualRange.Contains(r.standIns.assign("a.test")) {
+		t.Error("a guest with Windows still reaches no name")
 	}
 }

@@ -95,7 +95,9 @@ func (l layout) lanAt(p port, links []netlink.Link) (lan []netip.Prefix, served 
 	}
 	for _, link := range links {
 		is := link.Attrs()
-		if isOnBridge := is.Index == p.bridge || is.ParentIndex == p.bridge && is.NetNsID < 0; !isOnBridge || l.uplinks == nil && !l.served[is.Name] {
+		if isOnBridge := is.Index == p.bridge || is.ParentIndex == p.bridge && is.NetNsID < 0; isOnBridge && slices.Contains(l.uplinks, is.Name) {
+			return nil, false // a frame for any subnet could take the gateway
+		} else if !isOnBridge || l.uplinks == nil && !l.served[is.Name] {
 			continue
 		}
 		lan, served = append(lan, l.subnets[is.Name]...), served || l.served[is.Name]

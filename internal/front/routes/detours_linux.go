@@ -14,7 +14,7 @@ func (f family) overtakeDetours(s *summary) error {
 	var want []listedRule
 	for _, r := range rules {
 		rank, leadsOut := r.number(unix.FRA_PRIORITY), s.withDefault[routingTable{f.id, int(r.number(unix.FRA_TABLE))}]
-		if rank > earlyPriority+3 && rank < priority-1 && leadsOut && !r.suppresses && r.head.Flags == 0 && r.number(unix.FRA_FWMARK) == 0 {
+		if rank > earlyPriority+3 && rank < priority-1 && leadsOut && r.mayRouteGuests() {
 			overtaking := r.exception(earlyPriority)
 			overtaking.setNumber(unix.FRA_FWMASK, ^uint32(0)) // so only for packets with no mark, unlike the client's own
 			want = append(want, overtaking)
@@ -31,4 +31,10 @@ func (f family) overtakeDetours(s *summary) error {
 		}
 	}
 	return errors.Join(err, addListed(want))
+}
+
+// mayRouteGuests leaves out a rule that may be for the machine's public address. With arp_filter, the kernel answers its gateway only by that rule.
+func (r listedRule) mayRouteGuests() bool {
+	by := r.attributes[unix.FRA_IIFNAME]
+	return !r.suppresses && r.head.Flags == 0 && r.number(unix.FRA_FWMARK) == 0 && (isPrivate(r.source()) || by != "" && by != "lo\x00")
 }

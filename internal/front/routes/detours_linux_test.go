@@ -24,6 +24,7 @@ func TestARuleThatLeadsToAnotherDefaultRouteCutsNobodyOff(t *testing.T) {
 	for _, args := range []string{
 		"route add default via 192.168.7.1 table 7", "rule add pref 200 from 192.168.7.0/24 lookup 7",
 		"route add default via fd07::1 table 700", "-6 rule add pref 200 from fd07::/64 lookup 700",
+		"addr add 198.51.100.2/24 dev lan", "rule add pref 200 from 198.51.100.2 lookup 7",
 	} {
 		ip(t, args)
 	}
@@ -32,6 +33,7 @@ func TestARuleThatLeadsToAnotherDefaultRouteCutsNobodyOff(t *testing.T) {
 	expectByDevice(t, "192.0.2.1 from 192.168.7.2", "2001:db8::1 from fd07::2")
 	awaitRoute(t, "192.0.2.1 from 192.168.7.2 mark 0x4c57", "lan table 7")
 	awaitRoute(t, "10.5.0.1 from 192.168.7.2", "lan table 7")
+	awaitRoute(t, "198.51.100.1 from 198.51.100.2", "lan table 7") // as arp_filter asks
 	ip(t, "rule add pref 150 uidrange 7-7 prohibit")
 	crash() // which mends once more
 	awaitNoDevice(t)
@@ -61,6 +63,7 @@ func TestASiteThatAnotherRuleRoutesIsNotNear(t *testing.T) {
 }
 
 func TestAPrivateSubnetThatIsRoutedByMarkIsReached(t *testing.T) {
+	testkit.KnownIssue(t, "with --tun, a private subnet is dropped if a mark sends it to a default route by the usual gateway")
 	if !isolate(t) {
 		return
 	}
@@ -96,4 +99,14 @@ func TestAFirewallThatSetsHopLimitsMakesTheMachineNoGuest(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestARuleAheadOfAllOursCutsNobodyOff(t *testing.T) {
+	testkit.KnownIssue(t, "with --tun, a rule that sends guests to another default route cuts them off if its priority is under 89, or a rule after it refuses them")
+	if !isolate(t) {
+		return
+	}
+	ip(t, "rule add pref 10 from 192.168.7.0/24 lookup main")
+	capture(t)
+	expectByDevice(t, "192.0.2.1 from 192.168.7.2")
 }

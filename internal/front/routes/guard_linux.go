@@ -195,7 +195,8 @@ func (g *Guard) watch(ctx context.Context) {
 		l, err := layoutBy(g.routes.get, servedLinks())
 		if err == nil {
 			err = errors.Join(g.block(l), g.steer(l))
-			if g.rollCalls.next(l) {
+			for _, link := range g.rollCalls.due(l) {
+				_ = callRoll(link) // the hosts' own traffic will tell
 				g.signal()
 				time.AfterFunc(rollCallPause, g.signal)
 			}

@@ -43,7 +43,11 @@ func (l *layout) addPublicGuests(link *netlink.LinkAttrs, onlyGuests bool, addrs
 		}
 		l.near = append(l.near, to.subnet)
 		likeLAN, served := hasPrivate && to.subnet.Bits() >= 48, l.served[link.Name]
-		if onlyGuests || likeLAN && served {
+		// A modem may use the machine as its router, so a subnet that may have been announced must be served itself.
+		isVouchedFor := func(addr netlink.Addr) bool {
+			return served && addr.Flags&unix.IFA_F_PERMANENT != 0 || l.served[servedKey(link.Name, prefixOf(addr.IPNet))]
+		}
+		if onlyGuests || likeLAN && slices.ContainsFunc(own, isVouchedFor) {
 			l.publicGuests = append(l.publicGuests, to)
 			continue
 		}

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/google/nftables"
@@ -464,4 +465,36 @@ func TestAGuestWithAPublicAddressIsAnsweredByTheLocalNetwork(t *testing.T) {
 	capture(t)
 	sendUntilHeard(t, guest, "fd09::2", 631, host)
 	sendUntilHeard(t, host, "2001:db8:1::2", 5004, guest)
+}
+
+func TestASubnetWithALifetimeIsTheGuestsOnlyIfItsOwnHostsAre(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	host := attachBoth(t, "cable", 1, false)
+	for _, addr := range []string{"2001:db8:1::1/64", "2001:db8:2::1/64"} {
+		ip(t, "addr add "+addr+" dev cable nodad valid_lft 3600 preferred_lft 3600")
+	}
+	testkit.Check(t, host.IP("addr add 2001:db8:1::2/64 dev eth0 nodad"))
+	capture(t)
+	awaitRoute(t, "2001:db8:1::2", "cable")
+	if got := testkit.Must(interfaces()).publicGuests; len(got) != 1 {
+		t.Errorf("the guests have %v", got)
+	}
+}
+
+func TestAQuietLANIsCalledAgainButNoFormerUplink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		out := &summary{outward: map[int]netlink.Route{1: {Dst: families[0].everything()}}}
+		l, calls := layout{routes: out, likeLANs: map[string]bool{"cable": true}}, new(rollCalls)
+		for range 2 * quickCalls {
+			if time.Sleep(longPause); calls.due(l) == nil {
+				t.Fatal("a host that starts now would not be found")
+			}
+		}
+		calls.due(layout{routes: out, uplinks: []string{"cable"}})
+		if time.Sleep(longPause); calls.due(l) != nil {
+			t.Error("a provider is called")
+		}
+	})
 }

@@ -131,11 +131,6 @@ func hasDirection(direction byte) []expr.Any {
 	return equals([]byte{direction}, &expr.Ct{Register: 1, Key: expr.CtKeyDIRECTION})
 }
 
-func hasMark(value, mask uint32) []expr.Any {
-	return equals(binary.NativeEndian.AppendUint32(nil, value), &expr.Meta{Register: 1, Key: expr.MetaKeyMARK},
-		&expr.Bitwise{SourceRegister: 1, DestRegister: 1, Len: 4, Mask: binary.NativeEndian.AppendUint32(nil, mask), Xor: make([]byte, 4)})
-}
-
 func comesBy(device string) []expr.Any { return meta(expr.MetaKeyIIFNAME, []byte(device+"\x00")...) }
 
 func leavesBy(device string) []expr.Any { return meta(expr.MetaKeyOIFNAME, []byte(device+"\x00")...) }

@@ -280,3 +280,16 @@ func TestAContainerOnASecondProvidersBridgeReachesNoSiteThere(t *testing.T) {
 	testkit.Check(t, Block())
 	expectFirstOut(t, guest, provider, ":631")
 }
+
+func TestAVLANOnTheUplinksBridgeOpensItToNoGuest(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	phone, router := homeNetwork(t)
+	// The macvlan stays down. Unlike a VLAN, it would make the machine route a copy of each frame.
+	for _, args := range []string{"route replace default via 172.20.2.2", "link add br0.1 link br0 type macvlan", "addr add 192.0.2.7/24 dev br0.1"} {
+		ip(t, args)
+	}
+	testkit.Check(t, Block())
+	expectFirstOut(t, phone, router, ":631")
+}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"net"
+	"net/netip"
 	"slices"
 	"strings"
 	"syscall"
@@ -27,31 +28,37 @@ const echoRequest, echoReply = 128, 129 // of ICMPv6
 func (l layout) servedChain() chain {
 	var rules []rule
 	for _, name := range l.downlinks {
-		soFar := &expr.Counter{}
-		if l.served[name] {
-			soFar.Packets = 1
-		}
 		for _, subnet := range l.subnets[name] {
-			rules = append(rules, rule{fmt.Sprint(name, " ", subnet), slices.Concat(comesBy(name), leavesBy(Device), comesFrom(subnet), []expr.Any{soFar})})
+			key, soFar := servedKey(name, subnet), &expr.Counter{}
+			if l.served[key] {
+				soFar.Packets = 1
+			}
+			rules = append(rules, rule{key, slices.Concat(comesBy(name), leavesBy(Device), comesFrom(subnet), []expr.Any{soFar})})
 		}
 	}
 	rules = append(rules, drop("answers to a roll call", leavesBy(Device), isProtocol(unix.IPPROTO_ICMPV6), transport(0, echoReply)))
 	return filter(servedChain, nftables.ChainHookForward, nftables.ChainPolicyAccept, rules).at(offeredPriority - 2)
 }
 
+func servedKey(link string, subnet netip.Prefix) string {
+	return fmt.Sprint(link, " ", subnet.Masked())
+}
+
+// servedLinks has their names, and the servedKey of each subnet that has made one so.
 func servedLinks() map[string]bool {
 	served := map[string]bool{}
 	for _, table := range []*nftables.Table{firewall, held} {
 		for comment, packets := range counted(table, servedChain) {
 			if name, _, _ := strings.Cut(comment, " "); packets > 0 {
-				served[name] = true
+				served[name], served[comment] = true, true
 			}
 		}
 	}
 	return served
 }
 
-const rollCallTries, rollCallPause = 5, time.Second
+// The first calls on a link come quickly. The rest are for a host that starts later.
+const quickCalls, rollCallPause, longPause = 5, time.Second, 10 * time.Second
 
 // rollCalls make the hosts of a quiet LAN show that it is served.
 type rollCalls struct {
@@ -60,8 +67,8 @@ type rollCalls struct {
 	wasUplink map[string]bool
 }
 
-// next calls where that is due, and reports whether it has. It spares a link that is likely to be a provider's.
-func (r *rollCalls) next(l layout) (called bool) {
+// due returns the links to call now. It spares a link that is likely to be a provider's.
+func (r *rollCalls) due(l layout) (links []string) {
 	if r.made == nil {
 		r.made, r.wasUplink = map[string]int{}, map[string]bool{}
 	}
@@ -70,22 +77,22 @@ func (r *rollCalls) next(l layout) (called bool) {
 	}
 	maps.DeleteFunc(r.made, func(name string, _ int) bool { return !l.likeLANs[name] })
 	if !l.routes.anySurelyLeadsOut() || time.Since(r.latest) < rollCallPause {
-		return false
+		return nil
 	}
+	allAreDue := time.Since(r.latest) >= longPause
 	for name := range l.likeLANs {
-		if !r.wasUplink[name] && r.made[name] < rollCallTries {
+		if !r.wasUplink[name] && (allAreDue || r.made[name] < quickCalls) {
 			r.made[name]++
-			r.latest, called = time.Now(), true
-			_ = callRoll(name) // the hosts' own traffic will tell
+			r.latest, links = time.Now(), append(links, name)
 		}
 	}
-	return called
+	return links
 }
 
-// callRoll pings all hosts on a link from a random private address, which each can answer only by its router.
+// callRoll pings all hosts on a link from a random address for documentation. Each answers from its public address, by its router.
 func callRoll(link string) error {
-	from := append(net.IP{0xfd}, make([]byte, net.IPv6len-1)...)
-	_, _ = rand.Read(from[1:])
+	from := net.ParseIP("2001:db8::")
+	_, _ = rand.Read(from[4:])
 	config := net.ListenConfig{Control: func(network, address string, socket syscall.RawConn) (err error) {
 		outer := socket.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.SOL_IPV6, unix.IPV6_FREEBIND, 1) })
 		return errors.Join(outer, err, Exempt(network, address, socket))

@@ -55,7 +55,7 @@ func (l layout) strayChains() []chain {
 	return []chain{out, strays, forOwn(strays, nil), forGuests(strays, nil)}
 }
 
-// policies accepts what others' rules route by address or mark before ours can.
+// policies accepts what others' rules route by address before ours can.
 func (f family) policies() (spared []rule) {
 	rules, _ := f.listRules() // the mend that follows fails as well
 	for _, r := range rules {
@@ -67,12 +67,8 @@ func (f family) policies() (spared []rule) {
 		if to.IsValid() {
 			match = append(match, goesTo(to.Masked())...)
 		}
-		marked := r.number(unix.FRA_FWMARK) & r.number(unix.FRA_FWMASK)
-		if marked != 0 && r.number(unix.FRA_TABLE) != unix.RT_TABLE_MAIN { // another VPN sends its own packets there
-			match = append(match, hasMark(marked, r.number(unix.FRA_FWMASK))...)
-		}
 		if match != nil && rank < priority-1 && r.head.Flags == 0 && r.number(unix.FRA_TABLE) != unix.RT_TABLE_UNSPEC && (!to.IsValid() || slices.ContainsFunc(privateRanges, to.Overlaps)) {
-			spared = append(spared, accept(fmt.Sprint("from ", from, " to ", to, " mark ", marked), match))
+			spared = append(spared, accept(fmt.Sprint("from ", from, " to ", to), match))
 		}
 	}
 	return spared

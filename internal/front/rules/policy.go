@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
-	"slices"
 	"strings"
 )
 
@@ -12,7 +11,8 @@ var errException = errors.New("it is an exception to the list; remove it, and gi
 
 var (
 	isClashRule  = regexp.MustCompile(`(?i)^(domain|ip-cidr)[-\w]*\s*,`).MatchString
-	isOption     = regexp.MustCompile(`(?i)^(no-resolve|extended-matching|pre-matching|force-remote-dns|)$`).MatchString
+	clashNote    = regexp.MustCompile(`(;|//).*`)
+	isOption     = regexp.MustCompile(`(?i)^(no-resolve|extended-matching|pre-matching|force-remote-dns|src|.*=.*|)$`).MatchString
 	meansDirect  = regexp.MustCompile(`(?i)^direct$`).MatchString
 	meansProxy   = regexp.MustCompile(`(?i)^prox(y|ies)$`).MatchString
 	meansRefusal = regexp.MustCompile(`(?i)^reject`).MatchString
@@ -20,13 +20,15 @@ var (
 
 // policyOf returns where a Clash rule itself sends its site, if it says.
 func policyOf(rule string) string {
-	if rule, _, _ = strings.Cut(rule, ";"); !isClashRule(rule) {
+	if !isClashRule(rule) {
 		return ""
 	}
-	for _, field := range slices.Backward(strings.Split(rule, ",")[2:]) {
-		if strings.ContainsAny(field, `\$}`) { // the end of an expression that has a comma
-			break
-		} else if field = unquote(field); !isOption(field) {
+	fields := strings.Split(clashNote.ReplaceAllString(rule, ""), ",")
+	if expression, ok := expressionIn(rule); ok { // which may have commas
+		fields = fields[min(strings.Count(expression, ","), len(fields)):]
+	}
+	for _, field := range fields[min(2, len(fields)):] {
+		if field = unquote(field); !isOption(field) {
 			return field
 		}
 	}

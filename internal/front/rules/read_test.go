@@ -161,6 +161,7 @@ func TestAClashRuleWithAnotherPolicyIsAnException(t *testing.T) {
 	}{
 		{Direct, "🚀 节点选择", "DIRECT", false}, {Direct, "Domestic", "[HK] Auto,no-resolve", false}, {Direct, "Proxies", "Proxies", false}, {Block, "DIRECT", "REJECT", false},
 		{Direct, "Domestic", "Domestic,no-resolve", true}, {Direct, "direct", "no-resolve", true}, {Direct, "DIRECT ; a note", "DIRECT", true},
+		{Direct, "PROXY,notification-text=hi", "src", false}, {Direct, "PROXY // why", "no-resolve", false}, {Direct, "DIRECT // one", "DIRECT,src // two", true},
 		{Block, "REJECT", "REJECT-DROP", true}, {Block, "DIRECT", "DIRECT", true}, {Tunnel, "Video", "Proxies", true},
 	} {
 		text := "- DOMAIN-SUFFIX,a.test," + c.first + "\n- IP-CIDR,192.0.2.0/24," + c.second
