@@ -1,6 +1,7 @@
 package main
 
 import (
+	"strings"
 	"testing"
 
 	"larchway.example/larchway/internal/base/testkit"
@@ -27,7 +28,7 @@ func TestAResetTakesNoSilenceForNoUse(t *testing.T) {
 }
 
 func TestASeizureForgivesNoUseAtOtherExits(t *testing.T) {
-	testkit.KnownIssue(t, "a seizure forgives what an account has used at other exits since its reset")
+	testkit.KnownIssue(t, `it is served again`, "a seizure forgives what an account has used at other exits since its reset")
 	d, seized := newLiveDesk(t)
 	d.run("node add --role exit --name e2 --addr ~2:17000")
 	honest := d.startExit("e2")
@@ -36,11 +37,13 @@ func TestASeizureForgivesNoUseAtOtherExits(t *testing.T) {
 	d.run("user reset --name ada")
 	honest.Usage().Count(ada.ID, 3e6, 0)
 	d.run("node retire --name e1 --seized")
-	d.contains("its state", d.run("user usage --name ada --json"), `"status":"limited"`)
+	if !strings.Contains(d.run("user usage --name ada --json"), `"status":"limited"`) {
+		t.Error("it is served again")
+	}
 }
 
 func TestAnExtensionThatFailedCanBeRepeated(t *testing.T) {
-	testkit.KnownIssue(t, "an extension that was killed, or reached no exit, counts twice if it is repeated")
+	testkit.KnownIssue(t, `it does not end after one extension`, "an extension that was killed, or reached no exit, counts twice if it is repeated")
 	d := newDesk(t)
 	d.run("node add --role exit --name e1 --addr ~1:17000")
 	d.run("node add --role relay --name r1 --addr ~2:443 --offline")
@@ -48,5 +51,7 @@ func TestAnExtensionThatFailedCanBeRepeated(t *testing.T) {
 	d.refuses("user set --name ada --extend 30d", "no exit has been told")
 	d.startExit("e1")
 	d.run("user set --name ada --extend 30d")
-	d.contains("the list", d.run("user list"), "2090-01-31")
+	if list := d.run("user list"); !strings.Contains(list, "2090-01-31") {
+		t.Errorf("it does not end after one extension: %q", list)
+	}
 }

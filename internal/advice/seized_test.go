@@ -9,7 +9,7 @@ import (
 
 // Only an exit knows who its voters are, so it can invent any number.
 func TestOneExitAloneCannotCondemnARelay(t *testing.T) {
-	testkit.KnownIssue(t, "a seized exit that is not yet retired can skew advice")
+	testkit.KnownIssue(t, `blocked and burned false, want works`, "a seized exit that is not yet retired can skew advice")
 	c := newCrowd(t)
 	c.succeed(here, carrier.QUIC, 5)
 	c.complain(here, carrier.QUIC, 100)

@@ -414,7 +414,7 @@ func BenchmarkFullSize(b *testing.B) {
 }
 
 func TestAClosedUDPPortIsNoBurn(t *testing.T) {
-	testkit.KnownIssue(t, "a relay whose UDP port alone is closed takes itself for burned, and spends a spare address")
+	testkit.KnownIssue(t, `it is burned at`, "a relay whose UDP port alone is closed takes itself for burned, and spends a spare address")
 	c := newCrowd(t)
 	c.complain(here, carrier.QUIC, 5)
 	for range 2 * untried / time.Second {

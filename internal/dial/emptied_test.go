@@ -9,7 +9,7 @@ import (
 
 // An emptied folder looks like a new client's, which must not wait a minute for its first dial.
 func TestTheCountOutlivesItsFolder(t *testing.T) {
-	testkit.KnownIssue(t, "a client whose state folder is emptied forgets its dials, and can make six more in the same minute")
+	testkit.KnownIssue(t, `dials are free`, "a client whose state folder is emptied forgets its dials, and can make six more in the same minute")
 	dir := t.TempDir()
 	f, err := OpenFolder(dir)
 	testkit.Check(t, err)

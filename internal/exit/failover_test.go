@@ -305,7 +305,7 @@ func TestKillBothAndRestartOnlyTheStandby(t *testing.T) {
 
 func TestStreamsEndSoonIfBothExitsDieAndOnlyTheStandbyReturns(t *testing.T) {
 	testkit.Long(t)
-	testkit.KnownIssue(t, "if both of a session's exits die unseen and the primary stays away, open streams hang for up to six minutes")
+	testkit.KnownIssue(t, `not reported lost: .*deadline`, "if both of a session's exits die unseen and the primary stays away, open streams hang for up to six minutes")
 	r := startTrial(t, testbed.Sockets, 2, load.Mix{Echoes: 1})
 	_, standby := r.killBoth()
 	r.must(standby.Start())
@@ -314,7 +314,7 @@ func TestStreamsEndSoonIfBothExitsDieAndOnlyTheStandbyReturns(t *testing.T) {
 
 func TestKillAllAndRestartOnlyAThirdExit(t *testing.T) {
 	testkit.Long(t)
-	testkit.KnownIssue(t, "if both of a session's exits die unseen and the primary stays away, open streams hang for up to six minutes")
+	testkit.KnownIssue(t, `not reported lost: .*deadline`, "if both of a session's exits die unseen and the primary stays away, open streams hang for up to six minutes")
 	r := startTrial(t, testbed.Sockets, 3, load.Mix{Echoes: 1})
 	primary, standby := r.primary(), r.standby()
 	third := r.bed.Exits[slices.IndexFunc(r.bed.Exits, func(x *testbed.Node) bool { return x != primary && x != standby })]
@@ -348,7 +348,8 @@ func (r *trial) isLost() {
 	ctx, cancel := context.WithTimeout(r.ctx, 40*time.Second)
 	defer cancel()
 	if _, err := r.client.AwaitEvent(ctx, report.SessionLost, 1); err != nil {
-		r.Error("the session was not reported lost:", err)
+		testkit.Remark(r, "%v", err)
+		r.Error("the session was not reported lost:", ctx.Err())
 	}
 }
 

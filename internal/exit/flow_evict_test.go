@@ -119,7 +119,7 @@ func TestFlowsThatGetNoPortDisplaceNoneThatWorks(t *testing.T) {
 }
 
 func TestAnAccountThatIsOutOfRoomKeepsItsFlows(t *testing.T) {
-	testkit.KnownIssue(t, "once an account is short of room or ports, each UDP flow beyond a session's 512th closes one that has long been silent")
+	testkit.KnownIssue(t, `the first flow was closed`, "once an account is short of room or ports, each UDP flow beyond a session's 512th closes one that has long been silent")
 	p, _ := startFlow(t)
 	p.to.update(func(s *live, _ session.Time) {
 		s.exit.env.Egress = shortOfPorts{s.exit.env.Egress}

@@ -33,7 +33,7 @@ func startFlow(t *testing.T) (*player, []byte) {
 }
 
 func TestAnOlderProcessLetsGoOfAFlowThatHasLongBeenSilent(t *testing.T) {
-	testkit.KnownIssue(t, "after an upgrade, a UDP socket that stays open keeps the exit's old process running, however long it is silent")
+	testkit.KnownIssue(t, `it still holds the flow`, "after an upgrade, a UDP socket that stays open keeps the exit's old process running, however long it is silent")
 	p, _ := startFlow(t)
 	x := p.to
 	x.family.head.Store(linkTo(t, func(upgrade.Kind, []byte) error { return nil }))

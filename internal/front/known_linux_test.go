@@ -9,7 +9,7 @@ import (
 )
 
 func TestAWriteAfterACutFailsThoughMuchIsUnread(t *testing.T) {
-	testkit.KnownIssue(t, "a program that has read over 16 KiB and left over 1 KiB unread learns of a cut only once it reads on, or at its second write")
+	testkit.KnownIssue(t, `a write succeeded`, "a program that has read over 16 KiB and left over 1 KiB unread learns of a cut only once it reads on, or at its second write")
 	c, _, p := paired(t)
 	needSockDiag(t, c)
 	testkit.Check(t, c.SetDeadline(time.Now().Add(time.Minute)))

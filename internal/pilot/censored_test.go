@@ -43,7 +43,7 @@ func TestTheLastCallLeavesTimeForALossyTLSHandshake(t *testing.T) {
 func TestAFirstCarrierThatFreezesAfterANewAddressIsFollowedByThePromisedDials(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
-	testkit.KnownIssue(t, "if the address changes in a long outage and the first carrier after it freezes, the client can go almost a minute without a dial")
+	testkit.KnownIssue(t, `recovery.(first|steady)`, "if the address changes in a long outage and the first carrier after it freezes, the client can go almost a minute without a dial")
 	for seed := uint64(0); seed < 1000 && !t.Failed(); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { newWorld(t, "hostile,burn-every=0", seed).outlastsABlackoutThatMovesIt() })
 	}

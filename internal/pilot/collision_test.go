@@ -14,7 +14,7 @@ import (
 
 // With no change, this is the kill of any young client, whose next process is promised a dial.
 func TestAChangeOfAddressInTheMomentBeforeAKillKeepsTheLimitWhileADialIsPromised(t *testing.T) {
-	testkit.KnownIssue(t, "a change of address in the last second before a client stops, with two to four dials in its last minute, can make the next process's first dial a seventh flow")
+	testkit.KnownIssue(t, `P5.six: 7 new`, "a change of address in the last second before a client stops, with two to four dials in its last minute, can make the next process's first dial a seventh flow")
 	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
 		w.fetch(endless)
 		w.Run(15 * second)
@@ -34,7 +34,7 @@ func TestAChangeOfAddressInTheMomentBeforeAKillKeepsTheLimitWhileADialIsPromised
 
 // With a change, this is TestAChangeOfAddressJustBeforeAKillKeepsTheLimit.
 func TestAClientThatRestartsInAnOutageDialsAsPromised(t *testing.T) {
-	testkit.KnownIssue(t, "a client that restarts within a minute of packets that no relay answered, as in an outage, a freeze or a change of network, can go over 30 s without a dial, to be sure of the limit of six")
+	testkit.KnownIssue(t, `recovery.steady`, "a client that restarts within a minute of packets that no relay answered, as in an outage, a freeze or a change of network, can go over 30 s without a dial, to be sure of the limit of six")
 	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
 		w.fetch(endless)
 		w.Run(15 * second)
@@ -76,7 +76,7 @@ func TestAnOutageSoonAfterTwoChangesOfAddressKeepsTheLimit(t *testing.T) {
 }
 
 func TestAnOutageSoonAfterANewAddressHasItsPromisedDial(t *testing.T) {
-	testkit.KnownIssue(t, "after a change of address in an outage, another outage within the minute can have its first dial late, to be sure of the limit of six")
+	testkit.KnownIssue(t, `recovery.first`, "after a change of address in an outage, another outage within the minute can have its first dial late, to be sure of the limit of six")
 	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration { return w.losesItsCarrierAfterChanges(0) })
 }
 

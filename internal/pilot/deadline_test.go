@@ -244,7 +244,7 @@ func TestTheLastCallLeavesNoGapOnEitherTransport(t *testing.T) {
 
 // A SYN's answer, a second's gap and a handshake over UDP must all fit in the last 4.7 s.
 func TestTheLastCallReachesANetworkSlowerThanASecond(t *testing.T) {
-	testkit.KnownIssue(t, "an outage of over 296 s can expire the session if it ends on a network with a round trip of over a second")
+	testkit.KnownIssue(t, `the state is expired`, "an outage of over 296 s can expire the session if it ends on a network with a round trip of over a second")
 	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
 		return w.comesBackAs(299*second, "block-udp=true rtt=1300ms", false)
 	})

@@ -24,7 +24,7 @@ func TestAClientThatFallsIdleOnALongRouteSoonSendsOnOneFlow(t *testing.T) {
 func TestAClientThatFallsIdleOnALongLossyRouteSoonSendsOnOneFlow(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
-	testkit.KnownIssue(t, "at 30% loss on a long route, a change of address just after a session falls idle can move two flows")
+	testkit.KnownIssue(t, `P5.apart`, "at 30% loss on a long route, a change of address just after a session falls idle can move two flows")
 	for seed := uint64(0); seed < 1000 && !t.Failed(); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { newWorld(t, "lossy,rtt=600ms", seed).meetsANewAddressOnceIdle() })
 	}

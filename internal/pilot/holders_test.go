@@ -215,7 +215,7 @@ func TestACutGivesNoMoreThanFiveMinutes(t *testing.T) {
 
 // The exit has seen just what it would have if the client had kept its carriers until the cut's end.
 func TestACutDoesNotPutOffTheClosingOfDestinations(t *testing.T) {
-	testkit.KnownIssue(t, "if an outage begins while no relay reaches the exit, and outlasts the session, its destinations are closed late")
+	testkit.KnownIssue(t, `no close within`, "if an outage begins while no relay reaches the exit, and outlasts the session, its destinations are closed late")
 	w := newWorld(t, "clean", 1)
 	f := w.busy()
 	for _, x := range w.Exits {

@@ -15,7 +15,7 @@ import (
 func TestServiceReturnsSoonWhileSomeRelayWorks(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
-	testkit.KnownIssue(t, "at 30% loss, service can stop for one to three minutes when most relays are blocked at once, or UDP is")
+	testkit.KnownIssue(t, `a stream stood for`, "at 30% loss, service can stop for one to three minutes when most relays are blocked at once, or UDP is")
 	const limit = 20 // seconds
 	for _, row := range sim.Rows {
 		if !slices.Contains([]string{"blocked-8", "blocked-10", "udp-blocked"}, row.Name) {
@@ -33,7 +33,7 @@ func TestServiceReturnsSoonWhileSomeRelayWorks(t *testing.T) {
 
 func TestAClientThatSavesDataAbandonsAFrozenSpare(t *testing.T) {
 	t.Parallel()
-	testkit.KnownIssue(t, "with --save-data, a spare that freezes beside a trickle is not abandoned within 3 s")
+	testkit.KnownIssue(t, `no abandonment within|P4.abandon`, "with --save-data, a spare that freezes beside a trickle is not abandoned within 3 s")
 	w := newWorld(t, "clean", 1)
 	w.SaveData = true
 	w.Restart()

@@ -13,7 +13,7 @@ import (
 func TestALoneClientSoonTriesTLSAtHeavyLoss(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
-	testkit.KnownIssue(t, "at 30% loss, where quic freezes after 25 packets and no other account has said so, a new client can spend its first minute's dials on quic")
+	testkit.KnownIssue(t, `had not tried tls`, "at 30% loss, where quic freezes after 25 packets and no other account has said so, a new client can spend its first minute's dials on quic")
 	const runs = 60
 	slow := 0
 	for seed := range uint64(runs) {

@@ -111,7 +111,7 @@ func TestASilenceOfTheExitsWithinAnOutageClosesNoDestinationLate(t *testing.T) {
 // The exit has seen just what it does in the test above.
 func TestAClientThatWasBackOnlyDuringACutHasFiveMinutesMore(t *testing.T) {
 	testkit.Slow(t)
-	testkit.KnownIssue(t, "if a client is back only while no relay reaches its exit, its five minutes do not begin again")
+	testkit.KnownIssue(t, `stream reset \(expired\)`, "if a client is back only while no relay reaches its exit, its five minutes do not begin again")
 	w := newWorld(t, "clean", 1)
 	f := w.busy()
 	w.fault("blackout for=120s")

@@ -17,7 +17,7 @@ func (w *world) restartsAtABlockedRelay() {
 
 // The first blocked relay passes for a block of UDP, so the third process begins with tls.
 func TestAClientThatRestartsOverTLSGetsPastABlockedRelay(t *testing.T) {
-	testkit.KnownIssue(t, "a client that restarts soon after a dial, and begins with tls at a blocked relay, can wait 6 to 30 s with dials left")
+	testkit.KnownIssue(t, `no end of a fetch within`, "a client that restarts soon after a dial, and begins with tls at a blocked relay, can wait 6 to 30 s with dials left")
 	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
 		w.Run(1200 * time.Millisecond)
 		w.restartsAtABlockedRelay()

@@ -70,7 +70,7 @@ func TestAClientThatStopsAtOnceStillSendsWhatWasClosed(t *testing.T) {
 }
 
 func TestTheFewRelaysThatWorkAreFoundSoonAfterAnOutage(t *testing.T) {
-	testkit.KnownIssue(t, "where most relays are blocked, a client can take minutes after an outage to find one that works")
+	testkit.KnownIssue(t, `no end of a fetch within`, "where most relays are blocked, a client can take minutes after an outage to find one that works")
 	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
 		w.mustFetch(1000, 5*second)
 		for _, relay := range w.Relays()[:11] {

@@ -11,7 +11,7 @@ import (
 // These are the sessions that come back last in a storm; see journal/the-storms-tail.md.
 
 func TestAYoungClientGetsPastOneMoreBlockedRelay(t *testing.T) {
-	testkit.KnownIssue(t, "a client that loses its relays in its first minute waits 30 s with a dial left, if its next dial goes unanswered")
+	testkit.KnownIssue(t, `no end of a fetch within`, "a client that loses its relays in its first minute waits 30 s with a dial left, if its next dial goes unanswered")
 	w := newWorld(t, "clean", 1)
 	w.mustFetch(1000, 5*second)
 	w.Run(15 * second)
@@ -25,7 +25,7 @@ func TestAYoungClientGetsPastOneMoreBlockedRelay(t *testing.T) {
 }
 
 func TestAClientWithFewGoodRelaysKeepsADialForTheirLoss(t *testing.T) {
-	testkit.KnownIssue(t, "a client with only one relay that does not freeze spends its second minute's dials too, and waits for the next if that relay is then blocked")
+	testkit.KnownIssue(t, `no end of a fetch within`, "a client with only one relay that does not freeze spends its second minute's dials too, and waits for the next if that relay is then blocked")
 	w := newWorld(t, "clean,freeze=100%", 1)
 	w.until(second, "a dial", func() bool { return len(w.status().Carriers) > 0 })
 	good := w.status().Carriers[0].Relay

@@ -11,7 +11,7 @@ import (
 func TestNoDownloadStandsForASecondThroughAnUpgrade(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
-	testkit.KnownIssue(t, "at 30% loss, a few of an exit's sessions stall for over a second during its upgrade, as they do at other times")
+	testkit.KnownIssue(t, `a download stood for`, "at 30% loss, a few of an exit's sessions stall for over a second during its upgrade, as they do at other times")
 	for seed := range uint64(4500) {
 		w := newWorld(t, "lossy", seed)
 		w.Run(10 * second)

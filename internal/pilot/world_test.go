@@ -40,7 +40,7 @@ func seeds(t *testing.T, profile string, story func(*testing.T, *world) time.Dur
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { times = append(times, story(t, newWorld(t, profile, seed))) })
 	}
 	if slices.Sort(times); len(times) > 0 && times[len(times)-1] > 0 {
-		t.Logf("median %v, p90 %v, p99 %v, worst %v", times[len(times)/2], times[len(times)*9/10], times[len(times)*99/100], times[len(times)-1])
+		testkit.Remark(t, "median %v, p90 %v, p99 %v, worst %v", times[len(times)/2], times[len(times)*9/10], times[len(times)*99/100], times[len(times)-1])
 	}
 }
 
@@ -121,7 +121,7 @@ func newWorldWithExits(t *testing.T, profile string, seed uint64, relays, exits 
 			}
 		}
 		if t.Failed() {
-			t.Logf("%s, seed %d, at %v\n%s", profile, seed, w.Now, &trace)
+			testkit.Remark(t, "%s, seed %d, at %v\n%s", profile, seed, w.Now, &trace)
 		}
 	})
 	return w

@@ -134,7 +134,7 @@ func TestAClientWhoseFirstRelayIsBlockedRestartsAtOnce(t *testing.T) {
 
 // Four dials and the repeats of two, which no relay can vouch for, may have been six flows.
 func TestAClientWhoseFirstRelayIsBlockedRestartsAtOnceOnALossyLink(t *testing.T) {
-	testkit.KnownIssue(t, "on a lossy link, a client whose first two dials both had to repeat themselves and that restarts in its first minute can wait out that minute")
+	testkit.KnownIssue(t, `no end of a fetch within`, "on a lossy link, a client whose first two dials both had to repeat themselves and that restarts in its first minute can wait out that minute")
 	t.Parallel()
 	for seed := range uint64(seedCount(16)) { // about one in four does
 		w := newWorld(t, "lossy", seed)

@@ -44,7 +44,7 @@ func TestTheMainJobOnAFarAndJitteryLink(t *testing.T) {
 func TestEverySessionOnAFarAndJitteryLinkFindsItsRate(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
-	testkit.KnownIssue(t, "with 800 ms of round trip and 30 ms of jitter, two new sessions in five are slow")
+	testkit.KnownIssue(t, `the download had .*error: <nil>`, "with 800 ms of round trip and 30 ms of jitter, two new sessions in five are slow")
 	for seed := range uint64(20) {
 		if r, err := model.Measure(farAndJittery, "main", 4, 40*time.Second, seed+1); err != nil || slowOnAFarLink(r) {
 			t.Fatalf("seed %d: the download had %.1f Mbit/s (error: %v)", seed+1, r.Transfer, err)

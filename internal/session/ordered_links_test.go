@@ -11,7 +11,7 @@ import (
 
 // No round trip ends for 3 s, and then the link has a quarter of its rate for all that the carriers hold.
 func TestOrderedStreamsMoveThroughAFadeInEachDirection(t *testing.T) {
-	testkit.KnownIssue(t, "on tls, streams can stand for over 5 s when an overloaded link fades in each direction in turn")
+	testkit.KnownIssue(t, `a stream waited`, "on tls, streams can stand for over 5 s when an overloaded link fades in each direction in turn")
 	for seed := range uint64(3) {
 		w := world(t, "clean,rate=4M,queue=2s,loss=2%", seed)
 		p := w.ConnectBy(session.Ordered, 4)
@@ -43,7 +43,7 @@ func TestOrderedTransfersMostlyRecoverOnALongerRoute(t *testing.T) {
 }
 
 func TestOrderedTransfersRecoverOnALongerRoute(t *testing.T) {
-	testkit.KnownIssue(t, "on tls, a session can stay slow after its round trip becomes several times longer")
+	testkit.KnownIssue(t, `the download had`, "on tls, a session can stay slow after its round trip becomes several times longer")
 	for seed := range uint64(30) {
 		if rate := downloadOnALongerRoute(t, seed); rate < 1.5e6 {
 			t.Fatalf("seed %d: the download had %.0f bit/s", seed, rate)
@@ -75,7 +75,7 @@ func TestOrderedCopiesSeldomKeepAThinUplinkFull(t *testing.T) {
 
 func TestOrderedCopiesNeverKeepAThinUplinkFull(t *testing.T) {
 	testkit.Long(t)
-	testkit.KnownIssue(t, "on tls, copies can keep a thin uplink full")
+	testkit.KnownIssue(t, `a stream waited`, "on tls, copies can keep a thin uplink full")
 	if slow := slowOnAThinUplink(t, 20); slow > 0 {
 		t.Errorf("a stream waited over a second in %d runs", slow)
 	}

@@ -11,7 +11,7 @@ import (
 
 // The flow moves to another path, and the relay then delivers what it held.
 func TestDatagramsKeepTheirOrderWhenARelayIsHeldUp(t *testing.T) {
-	testkit.KnownIssue(t, "datagrams can arrive out of order on a link with no loss, if a relay is held up")
+	testkit.KnownIssue(t, `were overtaken`, "datagrams can arrive out of order on a link with no loss, if a relay is held up")
 	w := world(t, "open,rtt=2ms", 1)
 	p := w.Connect(4)
 	var latest, overtaken uint32

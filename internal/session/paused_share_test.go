@@ -8,7 +8,7 @@ import (
 )
 
 func TestANewStreamIsFastThoughPausedOnesHoldItsShareOfTheExit(t *testing.T) {
-	testkit.KnownIssue(t, "if a session's paused streams hold all of its share of the exit's memory, its new streams are slow")
+	testkit.KnownIssue(t, `with no paused streams`, "if a session's paused streams hold all of its share of the exit's memory, its new streams are slow")
 	download := func(besidePaused bool) int {
 		w := world(t, "clean", 1)
 		p := w.Connect(4)

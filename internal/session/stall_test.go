@@ -51,7 +51,7 @@ func TestANewStreamIsAnsweredAsTheOnlyPathIsThrottled(t *testing.T) {
 func TestStreamsMoveOnAThrottledLastCarrierAtHeavyLoss(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
-	testkit.KnownIssue(t, "at 30% loss, a stream can stand for over 5 s just after the only carrier that works is throttled to 64 kbit/s")
+	testkit.KnownIssue(t, `a first byte took`, "at 30% loss, a stream can stand for over 5 s just after the only carrier that works is throttled to 64 kbit/s")
 	if longest := firstBytesBehindAThrottle(t, 0, 400).Percentile(1); longest > 5*time.Second {
 		t.Errorf("a first byte took %v", longest)
 	}

@@ -1,8 +1,6 @@
 package testkit
 
 import (
-	"bytes"
-	"fmt"
 	"os"
 	"os/exec"
 	"regexp"
@@ -33,44 +31,4 @@ func RanApart(t testing.TB) bool {
 		t.Errorf("%v:\n%s", err, out)
 	}
 	return true
-}
-
-// KnownIssue marks a test that shows a bug listed in docs/known-issues.md, and is
-// expected to fail. The test runs in a process of its own, and is then skipped in
-// this one with its outcome. That is also appended to the file that
-// LARCHWAY_KNOWN_ISSUES names, since go test hides the log of a skipped test.
-// The quick run leaves it out, since it cannot fail.
-func KnownIssue(t testing.TB, issue string) {
-	t.Helper()
-	if isApart(t) {
-		return
-	}
-	Slow(t)
-	out, err := runApart(t)
-	outcome := "fails, as expected"
-	if bytes.Contains(out, []byte("--- SKIP: "+t.Name()+" ")) {
-		outcome = "was skipped"
-	} else if err == nil {
-		outcome = "PASSED, so its bug is fixed or did not show"
-	}
-	t.Skipf("%s%s", reportOutcome(t, outcome, issue), out)
-}
-
-// KnownFailure takes the place of t.Error for one check that a bug in docs/known-issues.md
-// fails now and then. It is reported as KnownIssue's outcomes are, and the test's other checks stand.
-func KnownFailure(t testing.TB, issue, what string) {
-	t.Helper()
-	t.Log(reportOutcome(t, "failed one check, as it may ("+what+")", issue))
-}
-
-func reportOutcome(t testing.TB, outcome, issue string) string {
-	line := fmt.Sprintf("%s %s: %s\n", t.Name(), outcome, issue)
-	if path := os.Getenv("LARCHWAY_KNOWN_ISSUES"); path != "" {
-		report, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
-		Check(t, err)
-		defer report.Close()
-		_, err = report.WriteString(line)
-		Check(t, err)
-	}
-	return line
 }

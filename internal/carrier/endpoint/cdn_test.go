@@ -75,14 +75,14 @@ func TestMessagesPassAnNginxThatBuffersResponses(t *testing.T) {
 
 func TestMessagesPassAnNginxThatBuffersResponsesOfHTTP10(t *testing.T) {
 	testkit.Long(t)
-	testkit.KnownIssue(t, "a proxy that buffers responses and asks by HTTP/1.0 passes no carrier")
+	testkit.KnownIssue(t, `dial tls carrier .* deadline exceeded`, "a proxy that buffers responses and asks by HTTP/1.0 passes no carrier")
 	_, to := behindCDN(t, cdn.Habits{Program: "nginx", Rules: "proxy_ignore_headers X-Accel-Buffering; proxy_http_version 1.0;"})
 	dial(t, to, carrier.Options{}).echo(t, "hello")
 }
 
 func TestOneDialLastsBehindACDNThatTakesFewRequests(t *testing.T) {
 	testkit.Long(t)
-	testkit.KnownIssue(t, "a busy client uses up connections of 100 requests faster than it may dial")
+	testkit.KnownIssue(t, `a connection lasted`, "a busy client uses up connections of 100 requests faster than it may dial")
 	_, to := behindCDN(t, cdn.Habits{Program: "nginx", Requests: 100})
 	useUp(t, to)
 	if life := useUp(t, to); life < 40*time.Second {

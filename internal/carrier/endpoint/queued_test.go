@@ -11,7 +11,7 @@ import (
 // A new client has two dials under way at once. A second of queue on an uplink of 48 kbit/s never drains if they send more than that.
 func TestAHandshakeBehindAQueueFitsAThinUplink(t *testing.T) {
 	testkit.Long(t)
-	testkit.KnownIssue(t, "a handshake takes a queue for loss, and its repeats fill an uplink of 48 kbit/s")
+	testkit.KnownIssue(t, `it sent \d+ bytes a second`, "a handshake takes a queue for loss, and its repeats fill an uplink of 48 kbit/s")
 	const uplink = 48_000 / 8
 	p, began := newPath(t, startRelay(t).Addr(), 500*time.Millisecond, nil), time.Now()
 	c := dial(t, p.target(), carrier.Options{})

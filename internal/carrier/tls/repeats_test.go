@@ -26,7 +26,7 @@ func TestADipDuringRepeatsDoesNotMakeALossyLinkAPolicer(t *testing.T) {
 
 // Three carriers' first windows overrun the policer, so each loses half even of its short flights.
 func TestAnOverrunPolicerIsNotTakenForTheLinksLoss(t *testing.T) {
-	testkit.KnownIssue(t, "on tls, a load far above what a policer passes can send half as much again")
+	testkit.KnownIssue(t, `the window has not been cut`, "on tls, a load far above what a policer passes can send half as much again")
 	var m lossMeter
 	for now := time.Second; now < 4*time.Second; now += testRTT {
 		light := now < 2*time.Second

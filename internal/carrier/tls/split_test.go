@@ -101,7 +101,7 @@ func TestPartsThatComeOutOfOrderMakeNoFalseMessage(t *testing.T) {
 
 // Under loss each full message has a segment to itself, and nothing can be added to it.
 func TestFullMessagesGiveLossyCarriersNoCommonRecordSize(t *testing.T) {
-	testkit.KnownIssue(t, "rules of one or two features, such as the size of a full record under loss, still tell carriers from a browser's connections")
+	testkit.KnownIssue(t, `each takes a bundle of`, "rules of one or two features, such as the size of a full record under loss, still tell carriers from a browser's connections")
 	var r recorder
 	s := &stream{socket: new(socket), framing: &r}
 	s.varies = true

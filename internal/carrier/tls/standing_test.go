@@ -18,7 +18,7 @@ func TestJitterIsNotTakenForANeighbour(t *testing.T) {
 // Many segments that wait for the latest of them have a steady delay. A governor that never competes keeps 9 ms of queue here.
 func TestHeavyJitterOnAFastLinkIsNotTakenForANeighbour(t *testing.T) {
 	testkit.Long(t)
-	testkit.KnownIssue(t, "on tls, jitter of 100 ms on a fast link can pass for a neighbour's queue")
+	testkit.KnownIssue(t, `the mean queue was`, "on tls, jitter of 100 ms on a fast link can pass for a neighbour's queue")
 	if _, _, queue := (link{rate: 2.5e6, buffer: 1e6, loss: 0.02, jitter: 100 * time.Millisecond}).mean(4, 4); queue > 30*time.Millisecond {
 		t.Errorf("the mean queue was %v", queue)
 	}

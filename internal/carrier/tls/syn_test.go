@@ -14,7 +14,7 @@ import (
 // The second between two dials runs from Sent, so it must not come before the SYN.
 func TestADialIsNotReportedBeforeItsSYN(t *testing.T) {
 	if runtime.GOOS == "windows" {
-		testkit.KnownIssue(t, "on Windows, a starved client can count a tls dial before its first packet leaves")
+		testkit.KnownIssue(t, `nothing had reached the server`, "on Windows, a starved client can count a tls dial before its first packet leaves")
 	}
 	server, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	testkit.Check(t, err)

@@ -107,7 +107,7 @@ func TestALimitThatAnswers503IsToldFromRandomFailures(t *testing.T) {
 }
 
 func TestFrequentFailuresOfACDNAreToldFromANarrowLimit(t *testing.T) {
-	testkit.KnownIssue(t, "random 503s for 3% of uploads or more are taken for a limit, and a limit just under the client's rate is not")
+	testkit.KnownIssue(t, `uploads passed`, "random 503s for 3% of uploads or more are taken for a limit, and a limit just under the client's rate is not")
 	synctest.Test(t, func(t *testing.T) {
 		const span = 10 * time.Minute
 		random := rand.New(rand.NewPCG(0, 0))

@@ -80,6 +80,6 @@ func expectDSLLine(t *testing.T, nameServers ...netip.AddrPort) {
 }
 
 func TestADSLLineIsNoTunnelThoughAnotherUplinkRoutesToSomeHost(t *testing.T) {
-	testkit.KnownIssue(t, "a dead PPP uplink is not left if another uplink has a route to a single host that is no name server, since it may then be a VPN")
+	testkit.KnownIssue(t, `taken for a VPN`, "a dead PPP uplink is not left if another uplink has a route to a single host that is no name server, since it may then be a VPN")
 	expectDSLLine(t)
 }

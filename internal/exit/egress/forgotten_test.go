@@ -242,7 +242,7 @@ func TestARestartShortensNoRest(t *testing.T) {
 }
 
 func TestAServerThatHadEveryPortShutsOutNoOtherAfterARestart(t *testing.T) {
-	testkit.KnownIssue(t, "if one server has had most of an exit's UDP ports within five minutes, it and an eighth of all others can get none for five minutes after a restart or an upgrade")
+	testkit.KnownIssue(t, `no port for a flow to a server that is new`, "if one server has had most of an exit's UDP ports within five minutes, it and an eighth of all others can get none for five minutes after a restart or an upgrade")
 	e := narrow(200, filepath.Join(t.TempDir(), "ports"))
 	crash := keep(t, e, new(keeper))
 	useAllPorts(t, e, listenUDP(t))
@@ -279,7 +279,7 @@ func TestThePortsThatAnEarlierReleaseUsedLastRest(t *testing.T) {
 }
 
 func TestAFlowHearsAStrangerAfterAnUpgradeFromAnEarlierRelease(t *testing.T) {
-	testkit.KnownIssue(t, "at an exit that has run an earlier release, a UDP flow hears only the addresses and ports that it has sent to, so TFTP fails")
+	testkit.KnownIssue(t, `heard only the server`, "at an exit that has run an earlier release, a UDP flow hears only the addresses and ports that it has sent to, so TFTP fails")
 	e, _ := afterAnEarlierRelease(t) // which used no port
 	server, stranger := listenUDP(t), listenUDP(t)
 	c := place(t, e, 1, server)

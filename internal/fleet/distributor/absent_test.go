@@ -38,7 +38,7 @@ func TestABurnInItsUsersAbsenceIsFoundWhereLinksNameOnlyCells(t *testing.T) {
 }
 
 func TestABurnOfEveryAddressIsMendedThoughNobodyHadASession(t *testing.T) {
-	testkit.KnownIssue(t, "a burn of every address is not mended if no account had a session at the time")
+	testkit.KnownIssue(t, `accounts are not served; 0 addresses were opened`, "a burn of every address is not mended if no account had a session at the time")
 	w := newWorldOf(t, 1, size{3, 4, 4})
 	w.whileAway(w.users, func() {
 		w.run(3 * time.Minute)

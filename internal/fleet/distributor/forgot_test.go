@@ -43,7 +43,7 @@ func TestAServiceWithNoDiskFindsAFewUsersWhoseSessionsHaveExpired(t *testing.T) 
 }
 
 func TestALostDiskAndABurnOfEveryAddressAreMendedThoughTheCensorKeepsACrowdOnline(t *testing.T) {
-	testkit.KnownIssue(t, "a service that has lost its folder takes a burn of every address for a quiet hour, if the censor keeps a hundredth of all accounts online")
+	testkit.KnownIssue(t, `accounts are not served; 0 addresses were opened`, "a service that has lost its folder takes a burn of every address for a quiet hour, if the censor keeps a hundredth of all accounts online")
 	w := newWorld(t, 1)
 	informers := w.users[:cells.Crowd]
 	for _, u := range informers {

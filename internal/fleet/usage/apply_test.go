@@ -170,7 +170,7 @@ func TestAnApplicationThatCameToNothingHoldsUpNobodyForLong(t *testing.T) {
 }
 
 func TestADeviceKeepsItsPlaceWhileItChangesExits(t *testing.T) {
-	testkit.KnownIssue(t, "a device beyond an account's limit can be served while another is offline or changing exits")
+	testkit.KnownIssue(t, `had been refused took it`, "a device beyond an account's limit can be served while another is offline or changing exits")
 	var m Meter
 	m.Sit(ada.ID, Seat{ID: 2, Since: 1000, Until: 30000})
 	m.Apply(ada.ID, Seat{ID: 4, Since: 5000}, 1)

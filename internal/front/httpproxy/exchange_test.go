@@ -135,7 +135,7 @@ func TestAnUploadThatWasAcceptedIsNeverFollowedByAReset(t *testing.T) {
 }
 
 func TestAFloodOfUploadsLeavesNoPortRestingAtTheExit(t *testing.T) {
-	testkit.KnownIssue(t, "beyond about 200 plain HTTP uploads a second to one server, the proxy answers 502, since each leaves a port resting at the exit")
+	testkit.KnownIssue(t, `the first to close`, "beyond about 200 plain HTTP uploads a second to one server, the proxy answers 502, since each leaves a port resting at the exit")
 	if postBeyondTheRate(t) == nil {
 		t.Error("the proxy was the first to close")
 	}

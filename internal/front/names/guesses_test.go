@@ -54,7 +54,7 @@ func TestAGuestCannotFindTheSitesThatOthersVisit(t *testing.T) {
 }
 
 func TestAGuestsFirstGuessesFindNoSite(t *testing.T) {
-	testkit.KnownIssue(t, "with --tun, a guest that guesses stand-in addresses reaches a few of the sites that others have looked up")
+	testkit.KnownIssue(t, `sites were found`, "with --tun, a guest that guesses stand-in addresses reaches a few of the sites that others have looked up")
 	synctest.Test(t, func(t *testing.T) {
 		r, _ := visited(maxNames)
 		if found := scan(r, 1<<16); found > 0 {
@@ -194,7 +194,7 @@ func TestFormerAddressesHelpNoGuestToGuess(t *testing.T) {
 }
 
 func TestAGuestWithManyOldAddressesStillReachesNewOnes(t *testing.T) {
-	testkit.KnownIssue(t, "with --tun, a guest that tries over 32 stand-ins of which the client has no record is refused others for a while")
+	testkit.KnownIssue(t, `it was refused`, "with --tun, a guest that tries over 32 stand-ins of which the client has no record is refused others for a while")
 	r, site := visited(1)
 	for i := range 40 {
 		r.AdmitsGuest("tcp", host(0), netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 19, byte(i), 0}), 443))

@@ -32,7 +32,7 @@ func expectLocalHostInALongBurst(t *testing.T, known bool) {
 func TestAKnownLocalHostGetsItsAddressInAnyBurst(t *testing.T) { expectLocalHostInALongBurst(t, true) }
 
 func TestANewLocalHostGetsItsAddressInAnyBurst(t *testing.T) {
-	testkit.KnownIssue(t, "while a router looks up 24 direct names, a guest that is the first to look up a local host is refused a connection to it")
+	testkit.KnownIssue(t, `it is at nas`, "while a router looks up 24 direct names, a guest that is the first to look up a local host is refused a connection to it")
 	expectLocalHostInALongBurst(t, false)
 }
 

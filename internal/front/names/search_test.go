@@ -132,7 +132,7 @@ func TestAGuestsOwnSearchDomainRevealsNoName(t *testing.T) {
 
 // Each of these is, byte for byte, a query for a real host such as db.prod.guest.ir, and no look-up can tell them apart.
 func TestASearchThatLooksLikeARealHostRevealsNoName(t *testing.T) {
-	testkit.KnownIssue(t, "with --tun, a guest that tries a direct search domain first can reveal a name outside .com and .org, in an outage, under a wildcard or through a forwarder")
+	testkit.KnownIssue(t, `exists: true`, "with --tun, a guest that tries a direct search domain first can reveal a name outside .com and .org, in an outage, under a wildcard or through a forwarder")
 	synctest.Test(t, func(t *testing.T) {
 		for exit, guest := range map[Exit]bool{outage{t}: true, &internet{hosts: "secret.live *.guest.ir"}: true, &internet{hosts: "secret.live"}: false} {
 			o := searching(t, rules.Tunnel, "direct ir", exit)
@@ -302,7 +302,7 @@ func TestANameThatTheExitsAnswersDenyLeadsToNoOtherHost(t *testing.T) {
 
 // The third release found each of these. In these conditions nothing tells them from a search that would reveal a name.
 func TestADirectHostThatLooksLikeASearchNeedsNoExit(t *testing.T) {
-	testkit.KnownIssue(t, "with --tun, a direct host that reads as a site with a search domain after it is not found unless the exit has found it")
+	testkit.KnownIssue(t, `exists: false`, "with --tun, a direct host that reads as a site with a search domain after it is not found unless the exit has found it")
 	withAndWithoutAnExit(t, "git.dev api.app *.cdn.ir", func(t *testing.T, exit Exit) {
 		o := searching(t, rules.Tunnel, "direct ir\ndirect isp.test", exit)
 		o.expect(true, "shop.com.cdn.ir")

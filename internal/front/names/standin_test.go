@@ -237,7 +237,7 @@ func TestARestoredStateFolderRepeatsAStandInOnlyByChance(t *testing.T) {
 }
 
 func TestARestoredStateFolderRepeatsNoStandIn(t *testing.T) {
-	testkit.KnownIssue(t, "after a client's state folder is put back from a copy, a stand-in that a program kept can by chance lead to another site")
+	testkit.KnownIssue(t, `lead to another name`, "after a client's state folder is put back from a copy, a stand-in that a program kept can by chance lead to another site")
 	if n := repeatsAfterARestore(t, 8000); n > 0 {
 		t.Errorf("%d addresses now lead to another name", n)
 	}

@@ -63,7 +63,7 @@ func TestASiteThatAnotherRuleRoutesIsNotNear(t *testing.T) {
 }
 
 func TestAPrivateSubnetThatIsRoutedByMarkIsReached(t *testing.T) {
-	testkit.KnownIssue(t, "with --tun, a private subnet is dropped if a mark sends it to a default route by the usual gateway")
+	testkit.KnownIssue(t, `^exit status 1|^with a mark.*10\.5\.0\.1`, "with --tun, a private subnet is dropped if a mark sends it to a default route by the usual gateway")
 	if !isolate(t) {
 		return
 	}
@@ -102,7 +102,7 @@ func TestAFirewallThatSetsHopLimitsMakesTheMachineNoGuest(t *testing.T) {
 }
 
 func TestARuleAheadOfAllOursCutsNobodyOff(t *testing.T) {
-	testkit.KnownIssue(t, "with --tun, a rule that sends guests to another default route cuts them off if its priority is under 89, or a rule after it refuses them")
+	testkit.KnownIssue(t, `^exit status 1|192\.0\.2\.1 from|^cache$`, "with --tun, a rule that sends guests to another default route cuts them off if its priority is under 89, or a rule after it refuses them")
 	if !isolate(t) {
 		return
 	}

@@ -420,7 +420,7 @@ func TestALANWithASecondRouterIsNoUplinkWhileTheLineIsDown(t *testing.T) {
 }
 
 func TestAPrivateRouteThatComesAfterACrashIsTaken(t *testing.T) {
-	testkit.KnownIssue(t, "after a crash, the kill switch drops traffic on a private route that is added later by the usual gateway")
+	testkit.KnownIssue(t, `^exit status 1|^after a crash`, "after a crash, the kill switch drops traffic on a private route that is added later by the usual gateway")
 	if !isolate(t) {
 		return
 	}
@@ -450,7 +450,7 @@ func TestAProviderCannotAnnounceThatItsLinkIsALAN(t *testing.T) {
 }
 
 func TestAProviderCannotPoseAsAGuestOnALinkWithFixedAddresses(t *testing.T) {
-	testkit.KnownIssue(t, "a second provider that sends through the machine, on a link with no default route and a fixed private address, has its IPv6 subnet taken for a LAN")
+	testkit.KnownIssue(t, `^exit status 1|is reached in the clear`, "a second provider that sends through the machine, on a link with no default route and a fixed private address, has its IPv6 subnet taken for a LAN")
 	expectNoLANAtAProviderThatPosesAsAGuest(t, "forever")
 }
 

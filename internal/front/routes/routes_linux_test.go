@@ -53,7 +53,8 @@ func isolate(t *testing.T) bool {
 		t.Skip("cannot make a network namespace:", err)
 	}
 	if err != nil {
-		t.Fatalf("%v\n%s", err, out)
+		testkit.Remark(t, "%s", out)
+		t.Fatal(err)
 	}
 	return false
 }

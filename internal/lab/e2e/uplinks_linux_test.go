@@ -113,7 +113,7 @@ func withTwoUplinks(t *testing.T) outing {
 func TestCarriersOutliveTheFirstArrivalOfABetterUplink(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
-	testkit.KnownIssue(t, "a client that has seen only one uplink binds no socket, so its packets follow a new route with the wrong source")
+	testkit.KnownIssue(t, `the session lost every carrier`, "a client that has seen only one uplink binds no socket, so its packets follow a new route with the wrong source")
 	o := withTwoUplinks(t)
 	ns := o.client.Host.Namespace()
 	testkit.Check(t, ns.IP("route del default dev eth0"))

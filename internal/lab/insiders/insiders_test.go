@@ -72,7 +72,7 @@ func TestAccountsThatSleepForMonthsDoNotGetAmongTheOldest(t *testing.T) {
 
 func TestNewerAccountsAreServedWhileTheCensorEnrols(t *testing.T) {
 	testkit.Long(t)
-	testkit.KnownIssue(t, "a censor that keeps enrolling cuts off many of the accounts that are as new as its own")
+	testkit.KnownIssue(t, `of the newer accounts are served`, "a censor that keeps enrolling cuts off many of the accounts that are as new as its own")
 	if newer := Share(1, againstVeterans(t).Newer); newer < 0.99 {
 		t.Errorf("%.4f of the newer accounts are served", newer)
 	}

@@ -218,6 +218,6 @@ func TestASessionThatItsExitNeverHeardExpires(t *testing.T) {
 func TestEverySessionResumesJustBeforeItsDeadline(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
-	testkit.KnownIssue(t, "at 30% loss, up to 1% of sessions expire after an outage of 295 s, and more after 298 s, if relays are blocked too, or UDP is and the address changes")
+	testkit.KnownIssue(t, `the session expired or found no relay`, "at 30% loss, up to 1% of sessions expire after an outage of 295 s, and more after 298 s, if relays are blocked too, or UDP is and the address changes")
 	resumeJustBeforeTheDeadline(t, 60, 0)
 }

@@ -15,7 +15,7 @@ func TestAFailoverNeedsNoDialThoughTheStandbyFallsSilentToo(t *testing.T) {
 
 func TestAFailoverNeedsNoDialThoughThePrimaryDiesBehindAPartition(t *testing.T) {
 	t.Parallel()
-	testkit.KnownIssue(t, "a client that is about to dial round a partition does so although its primary has just died")
+	testkit.KnownIssue(t, `P3.no-dial`, "a client that is about to dial round a partition does so although its primary has just died")
 	rerun(t, "chaos", 591000285)
 }
 
@@ -26,7 +26,7 @@ func TestAWayToThePrimaryIsFoundSoonThoughTheStandbyIsCutOffToo(t *testing.T) {
 
 func TestAPrimaryThatOneRelayStillReachesKeepsItsSession(t *testing.T) {
 	t.Parallel()
-	testkit.KnownIssue(t, "a session can leave a primary that is cut off from its standby and from only some of its relays")
+	testkit.KnownIssue(t, `P3.needed`, "a session can leave a primary that is cut off from its standby and from only some of its relays")
 	rerun(t, "chaos", 591001723)
 }
 
@@ -37,7 +37,7 @@ func TestTheEventsShowThatAStreamWasLostWithADrainingSession(t *testing.T) {
 
 func TestASessionSoonResumesOnANewCarrierAtHeavyLoss(t *testing.T) {
 	t.Parallel()
-	testkit.KnownIssue(t, "at 30% loss, a session can take over 5 s to resume on a new carrier")
+	testkit.KnownIssue(t, `P4.progress`, "at 30% loss, a session can take over 5 s to resume on a new carrier")
 	rerun(t, "weather", 591000133)
 }
 
@@ -48,13 +48,13 @@ func TestNewStreamsMoveThoughANewSessionsExitRestartsBesideASilentOne(t *testing
 
 func TestQueuedPongsDoNotKeepAFrozenCarrier(t *testing.T) {
 	t.Parallel()
-	testkit.KnownIssue(t, "a throttled carrier that freezes can revive on queued pongs, and is then abandoned late")
+	testkit.KnownIssue(t, `P4.abandon`, "a throttled carrier that freezes can revive on queued pongs, and is then abandoned late")
 	rerun(t, "weather", 592000261)
 }
 
 func TestStreamsSoonMoveThoughEveryDetourFreezes(t *testing.T) {
 	t.Parallel()
-	testkit.KnownIssue(t, "streams can wait over 15 s for a failover if the only relays that reach the primary freeze")
+	testkit.KnownIssue(t, `P3.reach`, "streams can wait over 15 s for a failover if the only relays that reach the primary freeze")
 	rerun(t, "failover", 730000213)
 }
 

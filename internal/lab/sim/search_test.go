@@ -32,7 +32,7 @@ func TestNewcomersFollowWhatWasFoundAtOtherExits(t *testing.T) {
 func TestNewcomersGetANameSoonWhereOnlyTLSPasses(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
-	testkit.KnownIssue(t, "where only tls passes, and freezes after 25 packets at 30% loss, a new client can wait a minute or more for a name that others have found")
+	testkit.KnownIssue(t, `a first fetch took`, "where only tls passes, and freezes after 25 packets at 30% loss, a new client can wait a minute or more for a name that others have found")
 	r := must(Search{Network: "freeze-25,block-udp=true,allow-names={a}", Names: 9, Clients: 30, Newcomers: 20, Exits: 2}.Run(1))
 	if worst := dist.Of(r.FirstFetch).Percentile(100); worst > 20 {
 		t.Errorf("a first fetch took %.0f s", worst)
@@ -42,7 +42,7 @@ func TestNewcomersGetANameSoonWhereOnlyTLSPasses(t *testing.T) {
 func TestNewcomersGetANameSoonWhereEverySplitHelloIsDropped(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
-	testkit.KnownIssue(t, "a censor that drops every hello of two packets leaves only tls, and a new client then often waits over 20 s for a name")
+	testkit.KnownIssue(t, `a first fetch took`, "a censor that drops every hello of two packets leaves only tls, and a new client then often waits over 20 s for a name")
 	r := must(Search{Network: "freeze-25,drop-split-hellos=tcp+udp,allow-names={a}", Names: 9, Clients: 30, Newcomers: 20, Exits: 2}.Run(1))
 	if worst := dist.Of(r.FirstFetch).Percentile(100); worst > 20 {
 		t.Errorf("a first fetch took %.0f s", worst)

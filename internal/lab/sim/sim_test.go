@@ -34,7 +34,9 @@ func sweep(t *testing.T, s Scenario, seeds int, o Options, known ...check.Hardsh
 	}
 	for _, f := range sum.Failures {
 		if !Unlucky(f.Broken, known...) {
-			t.Errorf("%s --seed %d: %v", s.Name, f.Seed, f.Broken)
+			for _, broken := range f.Broken {
+				t.Errorf("%s --seed %d: %v", s.Name, f.Seed, broken)
+			}
 		}
 	}
 	return sum

@@ -109,7 +109,7 @@ func TestStarvedExitsLoseNoSession(t *testing.T) {
 func TestStallsEndWithAShortageOfCPU(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
-	testkit.KnownIssue(t, "after exits have had far too little CPU, streams can still stand for over 5 s until the work that piled up is done, which takes minutes if the exits have little to spare")
+	testkit.KnownIssue(t, `P4.progress`, "after exits have had far too little CPU, streams can still stand for over 5 s until the work that piled up is done, which takes minutes if the exits have little to spare")
 	for _, c := range shortages {
 		if c.lingers {
 			c.lingers = false
@@ -143,7 +143,7 @@ func (c shortage) test(t *testing.T) {
 		},
 	}
 	r := run(t, crowd, 1, Options{Clients: 100})
-	t.Logf("\nhealthy %v\nstarved %v\nafter   %v\n%v", healthy, starved, after, r.Events)
+	testkit.Remark(t, "healthy %v\nstarved %v\nafter   %v\n%v", healthy, starved, after, r.Events)
 	if n := starved.packets() / planned; n > 6 || healthy.packets() > planned {
 		t.Errorf("the crowd sent %.0f times its usual packets", n)
 	}
@@ -172,7 +172,7 @@ func (f *famine) straggle(t *testing.T) (r Result, starved burden) {
 		},
 	}
 	r = run(t, crowd, 1, Options{Clients: 100})
-	t.Logf("\nhealthy %v\nstarved %v\n%v", healthy, starved, r.Events)
+	testkit.Remark(t, "healthy %v\nstarved %v\n%v", healthy, starved, r.Events)
 	return r, starved
 }
 
@@ -190,7 +190,7 @@ func TestUsersLeaveAStarvedExit(t *testing.T) {
 func TestStreamsMoveAtAnExitThatIsShortOfCPU(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
-	testkit.KnownIssue(t, "a stream can stand for over 5 s while its exit has far too little CPU")
+	testkit.KnownIssue(t, `P4.progress`, "a stream can stand for over 5 s while its exit has far too little CPU")
 	r, _ := new(famine).straggle(t)
 	testkit.Check(t, r.Err())
 }

@@ -25,7 +25,7 @@ func (t *trial) stealTime() {
 
 // The tests of real processes meet this by chance, on a busy machine. The rate is the main job's.
 func TestADownloadKeepsItsRateOnMachinesThatStall(t *testing.T) {
-	testkit.KnownIssue(t, bedtest.SlowedByStalls)
+	testkit.KnownIssue(t, `Mbit/s$|too slow, or broke a promise: <nil>`, bedtest.SlowedByStalls)
 	const length = 30 * second
 	for seed := range uint64(4) {
 		var downloaded uint64

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -141,7 +142,7 @@ func TestARouteThatLeadsNowhereDoesNotProlongShortOutages(t *testing.T) {
 
 func TestBlockedRelaysMoveNoTrafficToTheSecondUplink(t *testing.T) {
 	t.Parallel()
-	testkit.KnownIssue(t, "if all relays in use are blocked at once, traffic takes the second uplink for a minute although the first works")
+	testkit.KnownIssue(t, `it carried \d+ bytes`, "if all relays in use are blocked at once, traffic takes the second uplink for a minute although the first works")
 	must(Row{network: "clean", play: func(run *trial) {
 		run.addUplink(false)
 		if browse(settled, 30*second, burnInUse(0))(run); run.metered > 0 {
@@ -152,7 +153,7 @@ func TestBlockedRelaysMoveNoTrafficToTheSecondUplink(t *testing.T) {
 
 func TestAYoungClientReturnsToItsPreferredUplinkInTime(t *testing.T) {
 	t.Parallel()
-	testkit.KnownIssue(t, "a client that loses its preferred uplink in its first minute can take a minute to return")
+	testkit.KnownIssue(t, `it was back after`, "a client that loses its preferred uplink in its first minute can take a minute to return")
 	row := Row{network: "clean", play: losePreferred(false, period{10 * second, 15 * second}, period{5 * second, 10 * second})}
 	if back := must(row.Try(1, false, Options{})).Samples[Back][0]; back > 20 {
 		t.Errorf("it was back after %v s", back)
@@ -162,7 +163,7 @@ func TestAYoungClientReturnsToItsPreferredUplinkInTime(t *testing.T) {
 func TestARouteThatLeadsNowhereDoesNotDelayTheSearchForRelays(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
-	testkit.KnownIssue(t, "a second default route that leads nowhere takes half of an outage's dials")
+	testkit.KnownIssue(t, `a stream stood for`, "a second default route that leads nowhere takes half of an outage's dials")
 	for seed := range uint64(100) {
 		score := must(Row{network: "lossy", play: func(run *trial) {
 			run.uplinks = append(run.uplinks, run.newAddress())
@@ -177,10 +178,10 @@ func TestARouteThatLeadsNowhereDoesNotDelayTheSearchForRelays(t *testing.T) {
 func TestEveryPromiseHoldsWhileTwoUplinksFlap(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
-	testkit.KnownIssue(t, "while two uplinks fail in turn, streams on tls can stand for over 5 s, and a dial after a new address can be late")
+	testkit.KnownIssue(t, `P4.progress|carriers.healthy|recovery.(first|steady)`, "while two uplinks fail in turn, streams on tls can stand for over 5 s, and a dial after a new address can be late")
 	for seed := uint64(200); seed < 600; seed++ {
 		if broken := must(Row{network: "clean", play: uplinkChaos}.Try(seed, true, Options{})).Broken; len(broken) > 0 {
-			t.Fatalf("seed %d: %v", seed, broken)
+			t.Fatalf("seed %d: %v", seed, errors.Join(broken...))
 		}
 	}
 }

@@ -97,7 +97,7 @@ func TestOneServerByTwoNamesSeesOnePort(t *testing.T) {
 }
 
 func TestAnyServerByTwoNewNamesSeesOnePort(t *testing.T) {
-	testkit.KnownIssue(t, "with --tun, a UDP socket shows two public ports to a server that it first reaches by two names, other than those of STUN and TURN")
+	testkit.KnownIssue(t, `the server saw`, "with --tun, a UDP socket shows two public ports to a server that it first reaches by two names, other than those of STUN and TURN")
 	expectOnePort(t, []string{"a.test", "b.test"})
 }
 

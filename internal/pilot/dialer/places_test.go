@@ -74,7 +74,7 @@ func TestAnUnusedRelayComesBeforeACellOfOneInUse(t *testing.T) {
 }
 
 func TestNoTwoCarriersShareARelay(t *testing.T) {
-	testkit.KnownIssue(t, "with cells and under four usable relays, a session can hold two carriers through one relay, at different addresses")
+	testkit.KnownIssue(t, `the spare goes to`, "with cells and under four usable relays, a session can hold two carriers through one relay, at different addresses")
 	s := newSituation(1, ways.Advice{}, ways.Advice{Cell: true})
 	s.Pool.Carriers = []*pool.Carrier{{Dial: pool.Dial{Relay: s.Directory.Relays()[0]}, State: pool.Active}}
 	if r, _ := s.best(&want{}); r != nil {

@@ -50,7 +50,7 @@ func download(seed uint64) func(rtt, length time.Duration) bool {
 
 // Behind a proxy that ends TCP, only its pongs speak for such a carrier.
 func TestATLSCarrierIsKeptWhileItsQueueGrows(t *testing.T) {
-	testkit.KnownIssue(t, "behind a proxy that ends TCP, a busy tls carrier can be abandoned for a moment when its relay stands for a second or two")
+	testkit.KnownIssue(t, `it was abandoned at a round trip of`, "behind a proxy that ends TCP, a busy tls carrier can be abandoned for a moment when its relay stands for a second or two")
 	for seed := range uint64(50) {
 		lives := download(seed)
 		for _, rtt := range []time.Duration{100, 600, 2000, 2200, 100} {

@@ -11,7 +11,7 @@ import (
 )
 
 func TestCutCountsWhatAPeerReadBeforeItFellSilent(t *testing.T) {
-	testkit.KnownIssue(t, "down_delivered can be too low for a program off loopback that resets or falls silent")
+	testkit.KnownIssue(t, `it counts 0 bytes`, "down_delivered can be too low for a program off loopback that resets or falls silent")
 	testkit.NeedTCPFilters(t)
 	c, peer := pair(t)
 	dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET}}

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"testing"
 
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/lab/middlebox"
 	"larchway.example/larchway/internal/lab/middlebox/tunbox"
 	"larchway.example/larchway/internal/lab/netns"
@@ -139,6 +140,6 @@ func finish(t testing.TB, n *testbed.Network, err error) {
 		t.Error(err)
 	}
 	if t.Failed() {
-		t.Logf("the middlebox saw (run with -artifacts to keep the logs):\n%v", n.Box.Stats())
+		testkit.Remark(t, "the middlebox saw (run with -artifacts to keep the logs):\n%v", n.Box.Stats())
 	}
 }
