@@ -206,6 +206,7 @@ func (s *Situation) redial(w *want, free *fleet.Relay) *pool.Carrier {
 		if !better && w.Mode == Outage {
 			ignored, tls := s.History.demerits(s.Now, free), c.Kind.Ordered()
 			better = tls && turn && demerits(c) == 0 || (tls || ignored > 2 || s.History.attempts > dial.Limit) && demerits(c) < ignored
+			better = better || s.poorLastHope(w, free) && !c.Relay.TLSOnly
 		}
 		return w.urgent && better && (c.State == pool.Failed || c.Unfit != "") && len(s.routes(c.Relay.Addr)) > 0 && s.Pool.Twin(c) == nil
 	}
@@ -264,6 +265,9 @@ func (s *Situation) best(w *want) (best *fleet.Relay, ready Time) {
 			if cost -= costOwn; demerits < 2 && w.Mode != Outage {
 				demerits = 0 // the accounts service is told only of a second failure
 			}
+		}
+		if s.poorLastHope(w, &r) {
+			cost += costBlocked + 1 // after the relays that were in use
 		}
 		if w.lastCall && r.Addr != h.lastRelay {
 			demerits /= 5 // most come from the outage, and only settle ties

@@ -78,8 +78,11 @@ var lastCalls = map[forecast][]slot{
 // that comes back, so each has a try of each transport after the five minutes.
 var sharedCalls = map[carrier.Transport][]slot{
 	carrier.UDP: {udp(2000*ms, singleShot), udp(900*ms, singleShot).by(1), tcp(4250*ms, singleShot), tcp(3125*ms, singleShot).by(1), udp(5650*ms, singleShot).by(1), udp(7000*ms, singleShot).by(2)},
-	carrier.TCP: {tcp(4250*ms, singleShot), tcp(3125*ms, singleShot).by(1), udp(2000*ms, singleShot).by(1), udp(900*ms, singleShot), tcp(9150*ms, shortDial).by(2)},
+	carrier.TCP: {tcp(4250*ms, singleShot), tcp(3125*ms, singleShot).by(1), udp(2000*ms, singleShot).by(1), udp(900*ms, singleShot), tcp(7000*ms, singleShot).by(1), tcp(8200*ms, singleShot).by(2)},
 }
+
+// slowSharedCall has one long dial for the two earliest shots, which a slow uplink could not answer in time.
+var slowSharedCall = slices.Concat(sharedCalls[carrier.TCP][:4], []slot{tcp(9150*ms, shortDial).by(2)})
 
 // mirrorCalls are for a client whose addresses may have moved, and whose link may still be down.
 // The mirror has the first try after the five minutes, and the dials behind it go where it says.
@@ -115,6 +118,8 @@ func (s *Situation) slots() []slot {
 	case f.likeliest == carrier.TCP && f.lossy: // no single shot would be in time
 	case s.mayHaveMoved() && !s.mirrorAnswers():
 		return mirrorCalls[f.likeliest]
+	case len(s.mostRoutes()) > 1 && f.likeliest == carrier.TCP && s.tooSlowForOneSYN():
+		return slowSharedCall
 	case len(s.mostRoutes()) > 1:
 		return sharedCalls[f.likeliest]
 	}
@@ -176,6 +181,12 @@ func (s *Situation) aimAtDeadline(w *want, budget dial.Gate) {
 // a carrier. At heavy loss, the join on a new TCP connection can take more time than is left.
 func (s *Situation) callGoesOn() bool {
 	return s.History.call == forecast{carrier.UDP, true} && s.Now < s.Deadline
+}
+
+// poorLastHope reports whether a last dial should rather go to a relay that is not behind a CDN, if there is one.
+// A CDN's relays take no UDP and are blocked together, so they have only the first slot over TCP.
+func (s *Situation) poorLastHope(w *want, r *fleet.Relay) bool {
+	return w.lastCall && r.TLSOnly && (listens(w.Dial.Kind) || s.History.lastOf[w.Dial.Kind] >= s.callBegins()-dial.Gap)
 }
 
 // kindOver returns the likeliest kind over a transport.

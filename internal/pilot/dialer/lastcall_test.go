@@ -42,3 +42,17 @@ func TestTheMirrorIsAskedByEachUplink(t *testing.T) {
 		t.Errorf("it was asked by %v", devices)
 	}
 }
+
+func TestEachOfTwoUplinksHasTwoLastTriesOfTheLikelierTransport(t *testing.T) {
+	for likelier, slots := range sharedCalls {
+		var tries [2]int
+		for _, s := range slots {
+			if s.transport == likelier {
+				tries[s.uplink%2]++
+			}
+		}
+		if tries != [2]int{2, 2} {
+			t.Errorf("over %v they have %v", likelier, tries)
+		}
+	}
+}

@@ -120,3 +120,21 @@ func TestALastDialKeepsToItsSlotBehindACDN(t *testing.T) {
 		}
 	}
 }
+
+func TestACDNDoesNotTakeTheWholeLastCall(t *testing.T) {
+	s := newSituation(1, ways.Advice{}, ways.Advice{})
+	relays := s.Directory.Relays()
+	relays[0].TLSOnly = true
+	used := &pool.Carrier{Dial: pool.Dial{Relay: relays[1]}, State: pool.Failed}
+	s.History.Judged(0, s.Pool, used, dial.Proven)
+	s.Deadline, s.Now = 5*time.Minute, 5*time.Minute-4*time.Second
+	s.History.lastOf[carrier.TLS] = s.callBegins()
+	for _, s.Pool.Carriers = range [][]*pool.Carrier{nil, {used}} {
+		for _, kind := range []carrier.Kind{carrier.QUIC, carrier.TLS} {
+			w := want{Plan: Plan{Mode: Outage, Dial: pool.Dial{Kind: kind}}, urgent: true, blocked: true, lastCall: true}
+			if s.choose(&w); w.Dial.Relay.TLSOnly || w.Dial.Kind != kind {
+				t.Errorf("with %d carriers, the slot for %v goes to %v by %v", len(s.Pool.Carriers), kind, w.Dial.Relay.Addr, w.Dial.Kind)
+			}
+		}
+	}
+}
