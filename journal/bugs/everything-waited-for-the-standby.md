@@ -9,6 +9,7 @@
 | The primary restarted while its standby was cut off, and new streams waited 16 s. | They waited up to 25 s for the standby, although they needed nothing that it held. | After 3 s they go to a second session, if relays cannot reach the standby. The old session still waits for its offsets. | `TestNewStreamsDoNotWaitForAStandbyOnceThePrimaryHasRestarted` |
 
 The first fix at first also let the word of a new standby lapse when relays missed the old one, which cost a dial in one of 600 seeds (`TestAFailoverNeedsNoDialThoughTheCopyMovesMeanwhile`).
+The third at first counted the 3 s from the search's start, so a request made just as the standby returned began a needless session (`TestAPausedStandbyOutlastsItsPrimarysRestart`). They now count from the request.
 
 **Cost.** While a standby is silent, another exit's word can steer a client's dials among its own relays. A standby that is away for just over 3 s leaves the client with two sessions for a moment.
 

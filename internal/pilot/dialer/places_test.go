@@ -138,3 +138,16 @@ func TestACDNDoesNotTakeTheWholeLastCall(t *testing.T) {
 		}
 	}
 }
+
+func TestALastCallGetsPastABlockedCDNWithoutUDP(t *testing.T) {
+	testkit.KnownIssue(t, `goes to the CDN`, "a session can expire if both UDP and a CDN are blocked during its outage, though plain relays take tls")
+	s := newSituation(1, ways.Advice{}, ways.Advice{})
+	relays := s.Directory.Relays()
+	relays[0].TLSOnly = true
+	s.History.Judged(0, s.Pool, &pool.Carrier{Dial: pool.Dial{Relay: relays[1]}}, dial.Proven)
+	s.Deadline, s.Now = 5*time.Minute, 5*time.Minute-4*time.Second
+	w := want{Plan: Plan{Mode: Outage, Dial: pool.Dial{Kind: carrier.TLS}}, urgent: true, blocked: true, lastCall: true}
+	if s.choose(&w); w.Dial.Relay.TLSOnly {
+		t.Error("the only slot over TCP goes to the CDN")
+	}
+}

@@ -39,6 +39,7 @@ type search struct {
 	about    uint16   // see askedAbout
 	began    reading
 	nextAt   time.Duration // when, in answers since began, another exit is added
+	unneeded time.Duration // until then, in the same answers, no stream was waiting to be sent
 	pause    Time          // a new round waits until then
 	refused  bool          // some exit refused the account in this round
 	lapsed   bool          // the last to do so said that it has ended
@@ -132,6 +133,9 @@ func (s *Session) planSearch(now Time) {
 		return
 	}
 	elapsed := s.m.answers.since(q.began).time
+	if !s.Core.HasUnsent() {
+		q.unneeded = elapsed
+	}
 	if slices.Contains(s.denied, s.exit) && q.intent == join.Takeover && !s.emptied && s.mayHold(s.standby) && elapsed >= standbyAway {
 		s.awaitStandby(now, elapsed)
 	}
@@ -186,7 +190,7 @@ func (s *Session) awaitStandby(now Time, elapsed time.Duration) {
 	if q.candidate(s.exit) == nil && !s.m.dir.IsRetired(s.exit) { // it may since have restarted, or tried that port
 		q.asked = append(q.asked, &candidate{exit: s.exit, giveUp: elapsed + exitPatience})
 	}
-	if c := q.candidate(s.standby); c != nil && elapsed < c.unreached && s.Core.HasUnsent() {
+	if c := q.candidate(s.standby); c != nil && elapsed < c.unreached && elapsed >= q.unneeded+standbyAway {
 		s.stepAside(now)
 	}
 }
