@@ -1,7 +1,6 @@
 package front
 
 import (
-	"net"
 	"time"
 
 	"larchway.example/larchway/internal/base/ctxtime"
@@ -28,12 +27,8 @@ const (
 )
 
 // peer returns the application's own socket, or the zero value if that cannot be seen.
-func (p *Pair) peer() (s sockdiag.Socket) {
-	from, _ := p.app.RemoteAddr().(*net.TCPAddr)
-	to, _ := p.app.LocalAddr().(*net.TCPAddr)
-	if from != nil && to != nil {
-		s, _ = sockdiag.TCP(from.AddrPort(), to.AddrPort())
-	}
+func (p *Pair) peer() sockdiag.Socket {
+	s, _ := sockdiag.Peer(p.app)
 	return s
 }
 

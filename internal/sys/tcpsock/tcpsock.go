@@ -21,6 +21,7 @@ import (
 	"syscall"
 	"time"
 
+	"larchway.example/larchway/internal/sys/sockdiag"
 	"larchway.example/larchway/internal/sys/sockerr"
 )
 
@@ -91,6 +92,8 @@ type Conn struct {
 	*Stream
 	addressed
 	raw syscall.RawConn
+	// readable is the end of the last write before which a peer that had half-closed still held its socket.
+	readable atomic.Uint64
 }
 
 // addressed is the rest of a [net.Conn]. It lacks ReadFrom and WriteTo, through
@@ -114,7 +117,7 @@ func Wrap(tcp *net.TCPConn) (*Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Conn{stream, tcp, raw}, nil
+	return &Conn{Stream: stream, addressed: tcp, raw: raw}, nil
 }
 
 // state is the kernel's view of a connection. Both counts include a FIN.
@@ -177,6 +180,16 @@ func (c *Stream) Write(p []byte) (int, error) {
 		c.writeFailed.Store(true)
 	}
 	return n, err
+}
+
+// Write notes for Cut whether the peer can still read, which its FIN does not say.
+func (c *Conn) Write(p []byte) (int, error) {
+	if c.sawEOF.Load() {
+		if peer, ok := sockdiag.Peer(c); ok && !peer.Orphan {
+			c.readable.Store(c.Written() + uint64(len(p)))
+		}
+	}
+	return c.Stream.Write(p)
 }
 
 func (c *Stream) noteFailure(err error) {
@@ -266,10 +279,13 @@ func (c *Conn) Cut() (received uint64) {
 	})
 	// A reset acknowledges nothing, but on loopback all that was sent before it had arrived.
 	peer, _ := c.RemoteAddr().(*net.TCPAddr)
-	if k, _ := c.kernelState(); Exact && k.closed && !k.resending && peer != nil && peer.IP.IsLoopback() && !c.PeerEnded() {
+	p, _ := c.Progress()
+	if k, _ := c.kernelState(); Exact && k.closed && !k.resending && peer != nil && peer.IP.IsLoopback() {
+		if c.PeerEnded() { // the last write may have caused the reset
+			return max(p.Acked, min(k.sent, c.readable.Load()))
+		}
 		return k.sent
 	}
-	p, _ := c.Progress()
 	return p.Acked
 }
 
