@@ -41,7 +41,7 @@ var (
 //     that is much or slow. The stream's reaches the application after every byte that arrived.
 //
 // One goroutine uploads, to Up, and then calls EndUpload, Refuse or FailUpload. Another
-// downloads to Down, and then calls Finish, FinishBehind, Release, Cut or Leave.
+// downloads to Down, and then calls Finish, FinishBehind, Release, Idle, Cut or Leave.
 type Pair struct {
 	app App
 	far Stream

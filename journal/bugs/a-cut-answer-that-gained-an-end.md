@@ -8,8 +8,10 @@ Found by an independent tester of the connectors, a model (`http-close-hides-cut
 
 A first form used a stream again in a run of requests. Another independent tester, a model, showed that at 30% loss 7 of 139 requests then met the server's idle limit (`http-kept-slow`, `http-kept-stream-stale`), and that requests on new connections were still refused (`http-gets-get-busy`).
 
-A third tester, a model, showed that such a reset lost 767 of 3,000 bodies at a server that answers first and reads later (`http-busy-reset-drops-accepted-post`). So a request with an accepted body always ends cleanly, and `http-kept-posts-get-busy` is open again, as `TestAFloodOfUploadsLeavesNoPortRestingAtTheExit` shows. Using a stream again only beyond that rate is left to try.
+A third tester, a model, showed that such a reset lost 767 of 3,000 bodies at a server that answers first and reads later (`http-busy-reset-drops-accepted-post`). The first repair spared only answers under 300, and a fourth tester, a model, lost 1,004 of 3,000 bodies behind a 303 (`http-busy-reset-drops-redirected-post`).
 
-**Cost.** In such a flood the server sees its idle connections reset.
+So no request with a body is followed by that reset. Beyond 100 uploads a second, after a burst of 2,000, the stream is kept for the program's next request instead. The two rates together stay under the exit's 200.
 
-**Tests:** `TestBothEndsConcludeTheSameWithAndWithoutTheProxy`, `TestEachRequestHasAStreamOfItsOwn`, `TestBeyondItsRateTheProxyLeavesNoPortRestingAtTheExit`, `TestAReleasedStreamIsResetWithNoEvent`.
+**Cost.** In such a flood the server sees its idle connections reset. A kept stream that turns out to be stale ends the program's connection with no answer, as it would with no proxy.
+
+**Tests:** `TestAnUploadThatWasAnsweredIsNeverFollowedByAReset`, `TestAFloodOfUploadsSharesAStreamAndNoneIsRepeated`, `TestBothEndsConcludeTheSameOnKeptStreams`, `TestBothEndsConcludeTheSameWithAndWithoutTheProxy`, `TestEachRequestHasAStreamOfItsOwn`, `TestBeyondItsRateTheProxyLeavesNoPortRestingAtTheExit`, `TestAReleasedStreamIsResetWithNoEvent`.

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/front"
 	ft "larchway.example/larchway/internal/front/fronttest"
@@ -214,13 +216,25 @@ func perform(t *testing.T, plays []play, proxy uint16) (conclusions []string) {
 }
 
 func TestBothEndsConcludeTheSameWithAndWithoutTheProxy(t *testing.T) {
+	compareWithDirect(t, func(t *testing.T) uint16 { return start(t, "") })
+}
+
+func TestBothEndsConcludeTheSameOnKeptStreams(t *testing.T) {
+	compareWithDirect(t, func(t *testing.T) uint16 {
+		s := &Server{Network: &ft.Network{}}
+		s.once.Do(func() { s.closes = closes{rate.NewLimiter(rate.Inf, 0), rate.NewLimiter(0, 0), 0, time.Minute} })
+		return ft.Serve(t, s.Serve)
+	})
+}
+
+func compareWithDirect(t *testing.T, startProxy func(*testing.T) uint16) {
 	for seed := range testkit.Seeds[uint64](100, 20) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			r, plays := rand.New(rand.NewPCG(seed, 0)), make([]play, 12)
 			for i := range plays {
 				plays[i] = newPlay(r)
 			}
-			direct, proxied := perform(t, plays, 0), perform(t, plays, start(t, ""))
+			direct, proxied := perform(t, plays, 0), perform(t, plays, startProxy(t))
 			for i, p := range plays {
 				if direct[i] != proxied[i] {
 					p.up, p.down = fmt.Sprint(len(p.up)), fmt.Sprint(len(p.down))

@@ -9,8 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
+	"larchway.example/larchway/internal/base/dest"
 	"larchway.example/larchway/internal/front"
 )
 
@@ -18,17 +17,18 @@ import (
 // application has left that out, as curl does, and the server must not get this instead.
 var errLeftOut = errors.New("the body was left out")
 
-// An exchange carries one plain request and its response on a stream of its
-// own. A new stream costs no round trip through the tunnel, and unlike a kept
-// one it cannot turn out to be stale.
+// An exchange carries one plain request and its response.
 type exchange struct {
 	app          *front.Conn
 	far          front.Stream
 	appIn, farIn *reader
 	req          request
+	to           dest.Addr
 	offsets      offsets
 
-	closes  *rate.Limiter
+	closes  *closes
+	kept    *kept
+	resumed bool // far has carried an exchange before
 	vouched bool // far has an accepted upload, so app must be reset if that is cut
 
 	// The request is sent while the response is read, since a server may answer
@@ -43,8 +43,7 @@ type exchange struct {
 
 // run reports whether the application's connection can carry another request.
 func (x *exchange) run(ctx context.Context) bool {
-	x.pair = front.Join(ctx, x.app, x.far)
-	x.sent, x.stopped = make(chan error, 1), make(chan struct{})
+	x.farIn, x.sent, x.stopped = newReader(x.far), make(chan error, 1), make(chan struct{})
 	x.offsets = offsets{app: x.app, from: x.farIn, start: x.app.Written()}
 	x.withheld.Store(x.req.asksFirst() && x.req.ContentLength != 0)
 	request := x.req.message(x.appIn)
@@ -97,12 +96,17 @@ func (x *exchange) run(ctx context.Context) bool {
 		x.pair.Leave()
 	case !keepAlive:
 		x.pair.Finish()
-	case !early && !resp.Close && !x.vouched && !x.closes.Allow(): // a server may answer first and read the upload later
+	case early || resp.Close:
+		x.finish()
+	case x.req.ContentLength == 0 && !x.closes.afterFetches.Allow():
 		x.pair.Release(x.app, x.finish)
+	case x.req.ContentLength != 0 && x.farIn.buffered() == 0 && (!x.closes.afterUploads.Allow() || x.resumed):
+		x.kept.keep(x)
 	default:
 		x.finish()
 	}
 	if keepAlive = keepAlive && whole; !keepAlive {
+		x.kept.end()
 		x.app.Dismiss()
 	}
 	return keepAlive
@@ -119,6 +123,9 @@ func (x *exchange) finish() {
 // fail tells the application that there is no response.
 func (x *exchange) fail(err error) bool {
 	x.pair.Reject()
+	if x.resumed && x.farIn.source.read == 0 {
+		return x.cut() // as a kept connection that is stale ends, so that the application knows what it may repeat
+	}
 	x.pair.Leave()
 	x.stopSending()
 	return refuse(x.app, http.StatusBadGateway, "No response from the destination: "+explain(err))

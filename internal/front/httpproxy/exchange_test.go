@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"syscall"
 	"testing"
 	"time"
@@ -97,7 +98,7 @@ func (s releasable) Release() bool        { s.released <- true; return s.Abort()
 func TestBeyondItsRateTheProxyLeavesNoPortRestingAtTheExit(t *testing.T) {
 	network := releasing{released: make(chan bool, 2)}
 	s := &Server{Network: network}
-	s.once.Do(func() { s.closes = rate.NewLimiter(0, 1) })
+	s.once.Do(func() { s.closes.afterFetches = rate.NewLimiter(0, 1) })
 	l, port := listen(t), ft.Serve(t, s.Serve)
 	for _, clean := range []bool{true, false} {
 		c := ft.Dial(t, port)
@@ -112,32 +113,54 @@ func TestBeyondItsRateTheProxyLeavesNoPortRestingAtTheExit(t *testing.T) {
 	testkit.Receive(t, network.released)
 }
 
-// postBeyondTheRate returns how the server's connection ends, once it has answered.
-func postBeyondTheRate(t *testing.T) error {
+// startFlooded starts a proxy that is beyond both its rates of closing.
+func startFlooded(t *testing.T, trial time.Duration) uint16 {
 	s := &Server{Network: releasing{released: make(chan bool, 1)}}
-	s.once.Do(func() { s.closes = rate.NewLimiter(0, 0) })
-	l, c := listen(t), ft.Dial(t, ft.Serve(t, s.Serve))
+	s.once.Do(func() { s.closes = closes{rate.NewLimiter(0, 0), rate.NewLimiter(0, 0), trial, time.Hour} })
+	return ft.Serve(t, s.Serve)
+}
+
+// upload makes a POST whose body follows its head, and returns the server's connection, which is a new one if server is nil.
+func upload(t *testing.T, c net.Conn, l net.Listener, server net.Conn, answer string) net.Conn {
 	ft.Send(t, c, crlf(fmt.Sprint("POST http://", l.Addr(), "/ HTTP/1.1|Content-Length: 4||")))
-	server := accept(t, l)
+	if server == nil {
+		server = accept(t, l)
+	}
 	reply(t, server, "")
 	ft.Send(t, c, "body")
 	ft.Expect(t, server, "body")
-	ft.Send(t, server, done)
-	ft.Expect(t, c, done)
-	_, err := io.ReadAll(server)
-	return err
+	ft.Send(t, server, answer)
+	ft.Expect(t, c, answer)
+	return server
 }
 
-func TestAnUploadThatWasAcceptedIsNeverFollowedByAReset(t *testing.T) {
-	if err := postBeyondTheRate(t); errors.Is(err, syscall.ECONNRESET) {
-		t.Error("a server that had yet to read the upload would have lost it")
+func TestAnUploadThatWasAnsweredIsNeverFollowedByAReset(t *testing.T) {
+	for _, answer := range []string{done, crlf("HTTP/1.1 303 See Other|Content-Length: 0||")} {
+		c := ft.Dial(t, startFlooded(t, 0))
+		server := upload(t, c, listen(t), nil, answer)
+		c.Close()
+		if _, err := io.ReadAll(server); errors.Is(err, syscall.ECONNRESET) {
+			t.Errorf("after %q, a server that had yet to read the upload would have lost it", answer)
+		}
 	}
 }
 
-func TestAFloodOfUploadsLeavesNoPortRestingAtTheExit(t *testing.T) {
-	testkit.KnownIssue(t, `the first to close`, "beyond about 200 plain HTTP uploads a second to one server, the proxy answers 502, since each leaves a port resting at the exit")
-	if postBeyondTheRate(t) == nil {
-		t.Error("the proxy was the first to close")
+func TestAFloodOfUploadsSharesAStreamAndNoneIsRepeated(t *testing.T) {
+	l, c := listen(t), ft.Dial(t, startFlooded(t, 0))
+	var server net.Conn
+	for _, answer := range []string{done, done, done, ""} {
+		server = upload(t, c, l, server, answer)
+	}
+	server.Close()
+	if got, err := io.ReadAll(c); len(got) > 0 || os.IsTimeout(err) {
+		t.Errorf("a stale connection ended with %q, %v", got, err)
+	}
+}
+
+func TestAServerThatMayCloseUnannouncedGetsANewStream(t *testing.T) {
+	l, c := listen(t), ft.Dial(t, startFlooded(t, time.Hour))
+	for range 3 {
+		upload(t, c, l, nil, done)
 	}
 }
 

@@ -19,17 +19,11 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"larchway.example/larchway/internal/base/dest"
 	"larchway.example/larchway/internal/front"
 )
 
 const idleTimeout = 2 * time.Minute // between the requests of one connection
-
-// An exit that closes a connection first cannot use its port for a minute, and so refuses an account that
-// has it close many. Beyond these, a connection that its server would keep is reset once its exchange is over.
-const closeRate, closeBurst = 50, 500
 
 // Server serves HTTP proxy requests. With a Password, any user name will do.
 type Server struct {
@@ -41,16 +35,18 @@ type Server struct {
 	Local http.Handler
 
 	once   sync.Once
-	closes *rate.Limiter
+	closes closes
 }
 
 // Serve is a front.Handler.
 func (s *Server) Serve(ctx context.Context, c *front.Conn) {
-	s.once.Do(func() { s.closes = rate.NewLimiter(closeRate, closeBurst) })
-	in := newReader(c)
+	s.once.Do(func() { s.closes = newCloses() })
+	in, kept := newReader(c), new(kept)
+	defer kept.end()
 	for by := c.HandshakeBy; ; by = time.Now().Add(idleTimeout) {
 		_ = c.SetReadDeadline(by)
 		if !in.awaitRequest() {
+			kept.end()
 			c.Close()
 			return
 		}
@@ -61,14 +57,15 @@ func (s *Server) Serve(ctx context.Context, c *front.Conn) {
 		}
 		_ = c.SetReadDeadline(time.Time{})
 		// A stop lets only those requests follow that the application wrote before it closed.
-		if !s.serveRequest(ctx, c, in, req) || ctx.Err() != nil && !c.PeerEnded() {
+		if !s.serveRequest(ctx, &exchange{app: c, appIn: in, req: req, closes: &s.closes, kept: kept}) || ctx.Err() != nil && !c.PeerEnded() {
 			return
 		}
 	}
 }
 
 // serveRequest reports whether the connection can carry another request.
-func (s *Server) serveRequest(ctx context.Context, c *front.Conn, in *reader, req request) bool {
+func (s *Server) serveRequest(ctx context.Context, x *exchange) bool {
+	c, req := x.app, x.req
 	if req.Method != http.MethodConnect && !req.URL.IsAbs() {
 		return s.serveLocal(ctx, c, req.Request)
 	}
@@ -82,6 +79,9 @@ func (s *Server) serveRequest(ctx context.Context, c *front.Conn, in *reader, re
 	if n, limited := req.hopsLeft(); limited && n == 0 {
 		return refuse(c, http.StatusNotImplemented, "Max-Forwards ends the request at this proxy.")
 	}
+	if x.to = to; req.Method != http.MethodConnect && x.kept.resume(x) {
+		return x.run(ctx)
+	}
 	far, err := c.Dial(ctx, s.Network, to)
 	if errors.Is(err, front.ErrBlocked) {
 		return refuse(c, http.StatusForbidden, "A rule blocks this destination.")
@@ -90,12 +90,12 @@ func (s *Server) serveRequest(ctx context.Context, c *front.Conn, in *reader, re
 		return refuse(c, http.StatusBadGateway, explain(err))
 	}
 	if req.Method != http.MethodConnect {
-		x := exchange{app: c, appIn: in, far: far, farIn: newReader(far), req: req, closes: s.closes}
+		x.far, x.pair = far, front.Join(ctx, c, far)
 		return x.run(ctx)
 	}
 	// As in SOCKS5, success is reported without waiting for the destination.
 	_, _ = io.WriteString(c, "HTTP/1.1 200 Connection established\r\n\r\n") // Splice sees a failure too
-	c.Unread(in.takeBuffered())
+	c.Unread(x.appIn.takeBuffered())
 	front.Splice(ctx, c, far)
 	return false
 }

@@ -3,19 +3,29 @@ package httpproxy
 import (
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"larchway.example/larchway/internal/base/dest"
 	"larchway.example/larchway/internal/front"
 )
 
-// A new stream costs no round trip, and unlike a kept one it cannot turn out to be
-// stale. But an exit ends only so many connections a second. So a stream is used
-// again only in a run of requests, and once its server has shown that it keeps it.
-var (
-	// keptTrial outlasts a server that closes after each answer without saying so.
-	keptTrial = 500 * time.Millisecond
-	// keptIdle is shorter than any common server's limit on an idle connection.
-	keptIdle = time.Second
-)
+// Each request has a stream of its own, which costs no round trip and cannot turn out to be stale. But an exit
+// that closes a connection first cannot use its port for a minute, and so refuses an account that has it close many.
+// closes says how many of the connections that their servers would keep may end so.
+type closes struct {
+	// Beyond afterFetches, a connection is reset once its exchange is over.
+	afterFetches *rate.Limiter
+	// A server may answer first and read an upload later, so that a reset would lose it.
+	// Beyond afterUploads, the stream is kept for the application's next request.
+	afterUploads *rate.Limiter
+	// A kept stream first rests for trial, which outlasts a server that closes after each answer without
+	// saying so. It ends after idle, which is shorter than any common server's limit on an idle connection.
+	trial, idle time.Duration
+}
+
+func newCloses() closes {
+	return closes{afterFetches: rate.NewLimiter(50, 500), afterUploads: rate.NewLimiter(100, 2000), trial: 500 * time.Millisecond, idle: time.Second}
+}
 
 // kept is the one stream that an application's connection may hold between its requests.
 type kept struct {
@@ -51,9 +61,9 @@ func (k *kept) keep(x *exchange) {
 		x.finish()
 		return
 	}
-	*k = kept{idle: x.pair.Idle(x.app, keptIdle, x.finish), far: x.far, to: x.to}
+	*k = kept{idle: x.pair.Idle(x.app, x.closes.idle, x.finish), far: x.far, to: x.to}
 	if !x.resumed {
-		k.provenAt = time.Now().Add(keptTrial)
+		k.provenAt = time.Now().Add(x.closes.trial)
 	}
 }
 
