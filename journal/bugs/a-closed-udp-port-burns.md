@@ -8,4 +8,7 @@
 
 **Fix.** None yet. It takes some clients' dials over TCP before each verdict, which costs them dials at every real burn.
 
+**Tried.** A relay that had never heard a quic carrier left tls as unknown. The test below then passed, but the case did not: the eight clients had four carriers each and no reason to dial, so nobody tried TCP within the minute, and the relay moved.
+`TestAnAddressThatNobodyEverReachesIsBurned` also failed, since it wants the warning for the very same complaints. Exits cannot test the port either, since they must not know the addresses that clients dial. What is left is a dial whose only purpose is that test.
+
 **Test.** `TestAClosedUDPPortIsNoBurn` is expected to fail.
