@@ -148,18 +148,20 @@ func (c *conn) upgrade(t carrier.Target, o carrier.Options, began time.Time) err
 		c.worked = o.Worked
 		c.route.took(time.Since(asked))
 		return nil
-	case !errors.Is(err, websocket.ErrBadHandshake):
-		c.framing, exact.greedy = webSocket{ws}, true
+	case err == nil:
+		c.framing, exact.greedy = newWebSocket(ws), true
 		c.socket.endHandshake()
-		return err
+		return nil
+	case errors.Is(err, websocket.ErrBadHandshake):
+		return refusal(response)
 	}
-	return refusal(response)
+	return err
 }
 
 // refusal explains an answer that opens no carrier.
 func refusal(response *http.Response) error {
-	if response.StatusCode >= http.StatusInternalServerError {
-		// Most likely a reverse proxy that cannot reach the relay.
+	if response.StatusCode >= http.StatusInternalServerError || response.StatusCode == http.StatusTooManyRequests || response.StatusCode == http.StatusRequestTimeout {
+		// Most likely a reverse proxy that cannot reach the relay, or has not asked it.
 		return fmt.Errorf("the server answered with status %d", response.StatusCode)
 	}
 	return carrier.ErrRefused

@@ -100,7 +100,7 @@ func (s *Server) TakeOver(w http.ResponseWriter, r *http.Request) bool {
 		_ = tcp.SetKeepAlive(false) // it would wake a phone's radio
 	}
 	c := newStream(newSocket(conn, relayWindow), s.padding, s.pools)
-	if c.framing, c.varies = (webSocket{ws}), !lean; direct {
+	if c.framing, c.varies = newWebSocket(ws), !lean; direct {
 		c.goDirect(keys, down, up)
 		c.socket.expectsLoss = slices.Contains(websocket.Subprotocols(r), lossyProtocol)
 		if r, known := inspect(c.socket.raw); known {

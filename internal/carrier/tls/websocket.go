@@ -3,6 +3,8 @@ package tls
 import (
 	"io"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/gorilla/websocket"
 )
@@ -14,6 +16,26 @@ var writeBuffers sync.Pool // for package websocket
 
 // webSocket is the framing that any proxy passes.
 type webSocket struct{ *websocket.Conn }
+
+// newWebSocket answers a proxy's latest ping whenever the socket has room. Package websocket
+// would hold up the reader for a second, and then drop the pong or fail every later write.
+func newWebSocket(c *websocket.Conn) webSocket {
+	var owed atomic.Pointer[string]
+	c.SetPingHandler(func(ping string) error {
+		if owed.Swap(&ping) != nil {
+			return nil
+		}
+		go func() {
+			for paid := false; !paid; {
+				latest := owed.Load()
+				_ = c.WriteControl(websocket.PongMessage, []byte(*latest), time.Time{}) // the next write fails too
+				paid = owed.CompareAndSwap(latest, nil)
+			}
+		}()
+		return nil
+	})
+	return webSocket{c}
+}
 
 func (w webSocket) write(messages []byte, _ int) error {
 	for len(messages) > 0 {

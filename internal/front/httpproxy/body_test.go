@@ -82,11 +82,23 @@ func FuzzChunks(f *testing.F) {
 }
 
 func TestMalformedAnswersAreNotPassedOn(t *testing.T) {
-	for _, answer := range []string{"HTTP/1.1 099 Odd||", "HTTP/1.1 200 OK| |Content-Length: 0||", "HTTP/1.1 200 OK|Transfer-Encoding: chunked, chunked||"} {
+	for _, answer := range []string{"HTTP/1.1 099 Odd||", "HTTP/1.1 200 OK| |Content-Length: 0||", "HTTP/1.1 200 OK|Transfer-Encoding: chunked, chunked||", "HTTP/1.1 200 OK|Transfer-Encoding: ,|Content-Length: 0||"} {
 		host := script(t, func(_ context.Context, c *front.Conn) { fmt.Fprint(c, crlf(answer)); c.Dismiss() })
 		c := ft.Dial(t, start(t, ""))
 		ft.Send(t, c, "GET http://"+host+"/ HTTP/1.1\r\n\r\n")
 		ft.Expect(t, c, "HTTP/1.1 502 ")
+	}
+}
+
+func TestLooseAnswersAreTidied(t *testing.T) {
+	for answer, want := range map[string]string{
+		"HTTP/1.1 200 OK|Transfer-Encoding: , chunked,||0||": "HTTP/1.1 200 OK|Transfer-Encoding: chunked||0||",
+		"HTTP/1.1 204 Done\rSet-Cookie: a=b||":               "HTTP/1.1 204 Done Set-Cookie: a=b||",
+	} {
+		host := script(t, func(_ context.Context, c *front.Conn) { fmt.Fprint(c, crlf(answer)); c.Dismiss() })
+		c := ft.Dial(t, start(t, ""))
+		ft.Send(t, c, "GET http://"+host+"/ HTTP/1.1\r\n\r\n")
+		ft.Expect(t, c, crlf(want))
 	}
 }
 

@@ -87,7 +87,9 @@ func (h *head) remove(names ...string) {
 func (h *head) list(name string) (elements []string) {
 	for _, value := range h.values(name) {
 		for e := range strings.SplitSeq(value, ",") {
-			elements = append(elements, strings.ToLower(textproto.TrimString(e)))
+			if e = textproto.TrimString(e); e != "" { // RFC 9110, section 5.6.1.2
+				elements = append(elements, strings.ToLower(e))
+			}
 		}
 	}
 	return elements
@@ -115,6 +117,9 @@ func (h *head) otherCodings() []string {
 // since net/http refuses all but chunked.
 func (h *head) withoutCodings() (head, error) {
 	plain := head{h.line, slices.Clone(h.fields)}
+	if h.has("Transfer-Encoding") && h.list("Transfer-Encoding") == nil {
+		return plain, errFraming
+	}
 	for _, coding := range h.otherCodings() {
 		if coding == "chunked" || coding == "identity" || !httpguts.ValidHeaderFieldName(coding) {
 			return plain, errFraming

@@ -38,8 +38,8 @@ func (b *Batch) sendRuns(fd uintptr, runs []run) {
 		n, errno := mmsg(unix.SYS_SENDMMSG, fd, msgs)
 		switch {
 		case errno == 0:
-		case errno == unix.ECONNREFUSED && !retried:
-			// This is news of an earlier datagram, and says nothing of ours.
+		case errno != unix.EAGAIN && !retried:
+			// This may be ICMP's news of an earlier datagram, which is told once and says nothing of ours.
 			retried = true
 			continue
 		case runs[0].count() > 1 && (errno == unix.EIO || errno == unix.EINVAL || errno == unix.EMSGSIZE):
