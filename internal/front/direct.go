@@ -134,7 +134,7 @@ func keepAliveUntilEnded(tcp *net.TCPConn, stream *tcpsock.Conn) {
 	time.AfterFunc(keepAlive.Idle/3, func() {
 		if stream.PeerEnded() {
 			_ = tcp.SetKeepAlive(false) // it fails only once closed
-		} else if _, err := stream.Progress(); err == nil && tcpsock.Exact {
+		} else if _, err := stream.Progress(); err == nil && tcpsock.Exact() {
 			keepAliveUntilEnded(tcp, stream)
 		}
 	})

@@ -147,7 +147,7 @@ func (p *Pair) writeDown(b []byte) (n int, err error) {
 			return n, nil
 		}
 	}
-	if p.unread.Add(uint64(len(b) - n)); !tcpsock.Exact { // there the uploader cannot tell
+	if p.unread.Add(uint64(len(b) - n)); !tcpsock.Exact() { // there the uploader cannot tell
 		p.Abort()
 	}
 	return len(b), context.Cause(p.ctx)

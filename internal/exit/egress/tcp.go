@@ -294,7 +294,7 @@ func (t *TCP) Cut() Delivery {
 		return t.last
 	}
 	p, err := t.sock.Progress()
-	t.last = Delivery{Bytes: p.Acked, Exact: err == nil && tcpsock.Exact && p.Acked == t.sock.Written(), End: p.End}
+	t.last = Delivery{Bytes: p.Acked, Exact: err == nil && tcpsock.Exact() && p.Acked == t.sock.Written(), End: p.End}
 	// A destination that closed long ago has forgotten the connection, and answers our
 	// FIN with a reset. If it had acknowledged every byte, both ways are whole.
 	if t.last.Exact && p.Closed && t.up.finLeft && t.down.sawEOF {

@@ -185,7 +185,7 @@ func accept(t *testing.T, l net.Listener) *net.TCPConn {
 }
 
 func pair(t *testing.T, room int) (*fakeTunnel, *net.TCPConn) {
-	if !tcpsock.Exact {
+	if !tcpsock.Exact() {
 		t.Skip("this system does not report acknowledgements")
 	}
 	t.Parallel()

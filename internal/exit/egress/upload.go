@@ -118,7 +118,7 @@ func (t *TCP) pollAcks(now session.Time) error {
 		return err
 	}
 	u.wait = min(u.wait+u.wait/2, maxPoll)
-	if d := (Delivery{Bytes: p.Acked, Exact: p.End && tcpsock.Exact, End: p.End}); d != u.reported {
+	if d := (Delivery{Bytes: p.Acked, Exact: p.End && tcpsock.Exact(), End: p.End}); d != u.reported {
 		u.reported, u.wait = d, minPoll
 		t.tunnel.Progress(d)
 	}

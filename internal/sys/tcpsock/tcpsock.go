@@ -134,6 +134,15 @@ type state struct {
 	resending bool   // some of them were lost
 }
 
+// assumedState stands in for a kernel that counts no bytes. One is acknowledged once the kernel has taken it.
+func (c *Stream) assumedState() state {
+	k := state{acked: c.Written(), closed: c.writeFailed.Load()}
+	if c.writeClosed.Load() && !k.closed {
+		k.acked++
+	}
+	return k
+}
+
 // Read returns io.EOF only if the peer sent a FIN.
 func (c *Stream) Read(p []byte) (int, error) {
 	n, err := c.tcp.Read(p)
@@ -280,7 +289,7 @@ func (c *Conn) Cut() (received uint64) {
 	// A reset acknowledges nothing, but on loopback all that was sent before it had arrived.
 	peer, _ := c.RemoteAddr().(*net.TCPAddr)
 	p, _ := c.Progress()
-	if k, _ := c.kernelState(); Exact && k.closed && !k.resending && peer != nil && peer.IP.IsLoopback() {
+	if k, _ := c.kernelState(); Exact() && k.closed && !k.resending && peer != nil && peer.IP.IsLoopback() {
 		if c.PeerEnded() { // the last write may have caused the reset
 			return max(p.Acked, min(k.sent, c.readable.Load()))
 		}

@@ -3,12 +3,22 @@ package tcpsock
 import (
 	"errors"
 	"net"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
 
 // Exact reports whether Progress comes from the peer's acknowledgements.
-const Exact = true
+// gVisor answers TCP_INFO, but leaves its later fields zero, from the pacing rate to the counts of bytes.
+var Exact = sync.OnceValue(func() bool {
+	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return true
+	}
+	defer unix.Close(fd)
+	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	return err != nil || info.Max_pacing_rate != 0
+})
 
 // caRecovery is the first of the congestion states in which segments are lost.
 const caRecovery = 3
@@ -16,6 +26,9 @@ const caRecovery = 3
 func (c *Stream) kernelState() (k state, err error) {
 	if cerr := c.control.Control(func(fd uintptr) { k, err = stateOf(fd) }); cerr != nil {
 		return state{}, cerr
+	}
+	if !Exact() {
+		return c.assumedState(), err
 	}
 	return k, err
 }

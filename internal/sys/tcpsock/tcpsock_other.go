@@ -9,15 +9,9 @@ import (
 
 // Exact reports whether Progress comes from the peer's acknowledgements.
 // On this system a byte counts as acknowledged once the kernel has taken it.
-const Exact = false
+func Exact() bool { return false }
 
-func (c *Stream) kernelState() (state, error) {
-	k := state{acked: c.Written(), closed: c.writeFailed.Load()}
-	if c.writeClosed.Load() && !k.closed {
-		k.acked++
-	}
-	return k, nil
-}
+func (c *Stream) kernelState() (state, error) { return c.assumedState(), nil }
 
 // Queued is not known on this system.
 func (c *Stream) Queued() uint64 { return 0 }

@@ -1,0 +1,11 @@
+# Under gVisor, no upload was confirmed
+
+**Found by** an independent reviewer, a model, by reading gVisor's source.
+
+**How it showed.** Under runsc, a wait for a peer's acknowledgements never ended, and a clean end was read as a reset.
+
+**Cause.** gVisor answers `TCP_INFO`, but leaves the counts of bytes zero.
+
+**Fix.** A process asks once whether its kernel fills the later fields. If not, it counts as it does on macOS and Windows, and states no offset as exact.
+
+**Test.** `TestAnExchangeEndsCleanlyUnderGVisor`, which runs itself under runsc.
