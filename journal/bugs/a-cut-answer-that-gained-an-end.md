@@ -11,7 +11,8 @@ A first form used a stream again in a run of requests. Another independent teste
 A third tester, a model, showed that such a reset lost 767 of 3,000 bodies at a server that answers first and reads later (`http-busy-reset-drops-accepted-post`). The first repair spared only answers under 300, and a fourth tester, a model, lost 1,004 of 3,000 bodies behind a 303 (`http-busy-reset-drops-redirected-post`).
 
 So no request with a body is followed by that reset. Beyond 100 uploads a second, after a burst of 2,000, the stream is kept for the program's next request instead. The two rates together stay under the exit's 200.
+At first a stream stayed kept for as long as requests came, which held up an exit's drain (`kept-stream-outlasts-drain`, from a fifth tester, a model). It now ends as soon as the rate allows, and takes no request after 5 s.
 
-**Cost.** In such a flood the server sees its idle connections reset. A kept stream that turns out to be stale ends the program's connection with no answer, as it would with no proxy.
+**Cost.** In such a flood the server sees its idle connections reset. A kept stream that turns out to be stale ends the program's connection with no answer, as it would with no proxy. So in such a flood, an outage that outlasts the server's idle limit resets the requests that were under way (`http-kept-upload-dies-in-outage`).
 
 **Tests:** `TestAnUploadThatWasAnsweredIsNeverFollowedByAReset`, `TestAFloodOfUploadsSharesAStreamAndNoneIsRepeated`, `TestBothEndsConcludeTheSameOnKeptStreams`, `TestBothEndsConcludeTheSameWithAndWithoutTheProxy`, `TestEachRequestHasAStreamOfItsOwn`, `TestBeyondItsRateTheProxyLeavesNoPortRestingAtTheExit`, `TestAReleasedStreamIsResetWithNoEvent`.

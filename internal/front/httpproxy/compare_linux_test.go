@@ -222,7 +222,9 @@ func TestBothEndsConcludeTheSameWithAndWithoutTheProxy(t *testing.T) {
 func TestBothEndsConcludeTheSameOnKeptStreams(t *testing.T) {
 	compareWithDirect(t, func(t *testing.T) uint16 {
 		s := &Server{Network: &ft.Network{}}
-		s.once.Do(func() { s.closes = closes{rate.NewLimiter(rate.Inf, 0), rate.NewLimiter(0, 0), 0, time.Minute} })
+		s.once.Do(func() {
+			s.closes = closes{rate.NewLimiter(rate.Inf, 0), rate.NewLimiter(0, 0), 0, time.Minute, time.Hour}
+		})
 		return ft.Serve(t, s.Serve)
 	})
 }

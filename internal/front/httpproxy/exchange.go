@@ -100,7 +100,7 @@ func (x *exchange) run(ctx context.Context) bool {
 		x.finish()
 	case x.req.ContentLength == 0 && !x.closes.afterFetches.Allow():
 		x.pair.Release(x.app, x.finish)
-	case x.req.ContentLength != 0 && x.farIn.buffered() == 0 && (!x.closes.afterUploads.Allow() || x.resumed):
+	case x.req.ContentLength != 0 && x.farIn.buffered() == 0 && !x.closes.afterUploads.Allow():
 		x.kept.keep(x)
 	default:
 		x.finish()

@@ -114,9 +114,9 @@ func TestBeyondItsRateTheProxyLeavesNoPortRestingAtTheExit(t *testing.T) {
 }
 
 // startFlooded starts a proxy that is beyond both its rates of closing.
-func startFlooded(t *testing.T, trial time.Duration) uint16 {
+func startFlooded(t *testing.T, trial, life time.Duration) uint16 {
 	s := &Server{Network: releasing{released: make(chan bool, 1)}}
-	s.once.Do(func() { s.closes = closes{rate.NewLimiter(0, 0), rate.NewLimiter(0, 0), trial, time.Hour} })
+	s.once.Do(func() { s.closes = closes{rate.NewLimiter(0, 0), rate.NewLimiter(0, 0), trial, time.Hour, life} })
 	return ft.Serve(t, s.Serve)
 }
 
@@ -136,7 +136,7 @@ func upload(t *testing.T, c net.Conn, l net.Listener, server net.Conn, answer st
 
 func TestAnUploadThatWasAnsweredIsNeverFollowedByAReset(t *testing.T) {
 	for _, answer := range []string{done, crlf("HTTP/1.1 303 See Other|Content-Length: 0||")} {
-		c := ft.Dial(t, startFlooded(t, 0))
+		c := ft.Dial(t, startFlooded(t, 0, time.Hour))
 		server := upload(t, c, listen(t), nil, answer)
 		c.Close()
 		if _, err := io.ReadAll(server); errors.Is(err, syscall.ECONNRESET) {
@@ -146,7 +146,7 @@ func TestAnUploadThatWasAnsweredIsNeverFollowedByAReset(t *testing.T) {
 }
 
 func TestAFloodOfUploadsSharesAStreamAndNoneIsRepeated(t *testing.T) {
-	l, c := listen(t), ft.Dial(t, startFlooded(t, 0))
+	l, c := listen(t), ft.Dial(t, startFlooded(t, 0, time.Hour))
 	var server net.Conn
 	for _, answer := range []string{done, done, done, ""} {
 		server = upload(t, c, l, server, answer)
@@ -157,8 +157,15 @@ func TestAFloodOfUploadsSharesAStreamAndNoneIsRepeated(t *testing.T) {
 	}
 }
 
+func TestAKeptStreamTakesNoRequestAfterItsLife(t *testing.T) {
+	l, c := listen(t), ft.Dial(t, startFlooded(t, 0, 0))
+	first := upload(t, c, l, nil, done)
+	upload(t, c, l, nil, done)
+	testkit.Must(io.ReadAll(first))
+}
+
 func TestAServerThatMayCloseUnannouncedGetsANewStream(t *testing.T) {
-	l, c := listen(t), ft.Dial(t, startFlooded(t, time.Hour))
+	l, c := listen(t), ft.Dial(t, startFlooded(t, time.Hour, time.Hour))
 	for range 3 {
 		upload(t, c, l, nil, done)
 	}

@@ -18,21 +18,24 @@ type closes struct {
 	// A server may answer first and read an upload later, so that a reset would lose it.
 	// Beyond afterUploads, the stream is kept for the application's next request.
 	afterUploads *rate.Limiter
-	// A kept stream first rests for trial, which outlasts a server that closes after each answer without
+	// The first kept stream to a server rests for trial, which outlasts a server that closes after each answer without
 	// saying so. It ends after idle, which is shorter than any common server's limit on an idle connection.
-	trial, idle time.Duration
+	// It takes no request after its life, so that it holds up no exit that is draining.
+	trial, idle, life time.Duration
 }
 
 func newCloses() closes {
-	return closes{afterFetches: rate.NewLimiter(50, 500), afterUploads: rate.NewLimiter(100, 2000), trial: 500 * time.Millisecond, idle: time.Second}
+	return closes{afterFetches: rate.NewLimiter(50, 500), afterUploads: rate.NewLimiter(100, 2000), trial: 500 * time.Millisecond, idle: time.Second, life: 5 * time.Second}
 }
 
 // kept is the one stream that an application's connection may hold between its requests.
 type kept struct {
-	idle     *front.Idle // nil if there is none
-	far      front.Stream
-	to       dest.Addr
-	provenAt time.Time
+	idle             *front.Idle // nil if there is none
+	far              front.Stream
+	to               dest.Addr
+	provenAt, endsAt time.Time
+	// proven is the destination that has last kept a stream through its trial.
+	proven dest.Addr
 }
 
 // onTrial reports whether the stream should stay idle while a request for to takes a new one.
@@ -45,12 +48,12 @@ func (k *kept) resume(x *exchange) bool {
 	if k.idle == nil || k.onTrial(x.to) {
 		return false
 	}
-	if k.to != x.to {
+	if k.to != x.to || !time.Now().Before(k.endsAt) {
 		k.end()
 		return false
 	}
 	if x.pair, k.idle = k.idle.Resume(), nil; x.pair != nil {
-		x.far, x.resumed = k.far, true
+		x.far, x.resumed, k.proven = k.far, true, k.to
 	}
 	return x.resumed
 }
@@ -61,8 +64,11 @@ func (k *kept) keep(x *exchange) {
 		x.finish()
 		return
 	}
-	*k = kept{idle: x.pair.Idle(x.app, x.closes.idle, x.finish), far: x.far, to: x.to}
+	k.idle, k.far, k.to, k.provenAt = x.pair.Idle(x.app, x.closes.idle, x.finish), x.far, x.to, time.Time{}
 	if !x.resumed {
+		k.endsAt = time.Now().Add(x.closes.life)
+	}
+	if k.proven != x.to {
 		k.provenAt = time.Now().Add(x.closes.trial)
 	}
 }
@@ -71,5 +77,5 @@ func (k *kept) end() {
 	if k.idle != nil {
 		k.idle.End()
 	}
-	*k = kept{}
+	k.idle, k.far = nil, nil
 }
