@@ -21,7 +21,7 @@ A quiet LAN is pinged from an address that its hosts can answer only by their ro
 | Count any packet that is forwarded from the link | A scanner's packets to a prefix that the provider routes to us would count |
 | Tunnel UDP too | If the link is a LAN after all, the datagram comes back by the uplink in the clear. Of TCP, only the SYN does |
 
-**Cost.** A second provider's link with a fixed private address sees a ping every 10 to 15 s, and sites in its IPv6 subnet are dropped. A link that has been an uplink is not pinged.
+**Cost.** A second provider's link with fixed private and IPv6 addresses, and no router advertisements, sees a ping every 10 to 15 s, which marks a user, and sites in its IPv6 subnet are dropped. A link that has been an uplink is not pinged.
 If no host of a LAN answers the ping, the router opens no connection to its public addresses until 5 s after one has sent something out.
 
 **Still open.** A provider on such a link that sends through the machine is taken for a guest, since its settings and packets are then a guest's (`TestAProviderCannotPoseAsAGuestOnALinkWithFixedAddresses`).

@@ -70,7 +70,7 @@ func (r *Resolver) nearOnes(name string, addrs []netip.Addr) (near []netip.Addr)
 	return near
 }
 
-func isPublic(addr netip.Addr) bool { return addr.Is4() && addr.IsGlobalUnicast() && !isPrivate(addr) }
+func isPublic(addr netip.Addr) bool { return addr.IsGlobalUnicast() && !isPrivate(addr) }
 
 func (r *Resolver) isOwn(addr netip.Addr) bool {
 	return addr.IsGlobalUnicast() && r.Bypass != nil && r.Bypass.IsOwn(addr)

@@ -69,7 +69,9 @@ func TestTheMachinesOwnNameHasItsAddressButNotLoopback(t *testing.T) {
 func TestAStrayPrivateRecordHidesNoPublicOne(t *testing.T) {
 	r := ruled(t, rules.Direct, "")
 	r.LANs = nowhere{}
-	if got := r.nearOnes("shop.test", []netip.Addr{netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("10.20.30.40")}); got != nil {
-		t.Errorf("it is at %v", got)
+	for _, public := range []string{"192.0.2.1", "2001:db8::1"} {
+		if got := r.nearOnes("shop.test", []netip.Addr{netip.MustParseAddr(public), netip.MustParseAddr("10.20.30.40")}); got != nil {
+			t.Errorf("it is at %v, and not at %s", got, public)
+		}
 	}
 }

@@ -21,7 +21,7 @@ type layout struct {
 	downlinks []string                  // the rest that have an address, but for loopback and the device
 	subnets   map[string][]netip.Prefix // of each downlink
 	served    map[string]bool           // see servedChain
-	likeLANs  map[string]bool           // the links whose public subnets would be the guests' if they were served
+	likeLANs  map[string]bool           // the links that are worth a roll call
 	bridges   []string
 	// The ports of bridges are split into those that may lead out, and those that lead only to a guest.
 	ports      []port
@@ -67,7 +67,7 @@ func layoutBy(readRoutes func() (*summary, error), served map[string]bool) (l la
 		if addr.IPNet == nil { // of some other family
 			continue
 		}
-		if addr.IP.To4() != nil && addr.Flags&unix.IFA_F_PERMANENT == 0 {
+		if addr.IP.To4() != nil && !isFixed(addr) {
 			outward[addr.LinkIndex] = true
 		}
 		if !addr.IP.IsLinkLocalUnicast() {

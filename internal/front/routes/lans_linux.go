@@ -34,7 +34,8 @@ type doubtfulNet struct {
 // only to guests, or for IPv6 that it is served and also has a fixed private address.
 func (l *layout) addPublicGuests(link *netlink.LinkAttrs, onlyGuests bool, addrs []netlink.Addr) {
 	addrs = slices.DeleteFunc(slices.Clone(addrs), func(addr netlink.Addr) bool { return addr.LinkIndex != link.Index || addr.IPNet == nil })
-	hasPrivate := slices.ContainsFunc(addrs, func(addr netlink.Addr) bool { return addr.IP.IsPrivate() && addr.Flags&unix.IFA_F_PERMANENT != 0 })
+	hasPrivate := slices.ContainsFunc(addrs, func(addr netlink.Addr) bool { return addr.IP.IsPrivate() && isFixed(addr) })
+	advertises, hasRouter := advertisements(link.Name)
 	for _, route := range l.routes.toGuests[link.Index] {
 		to := guestNet{link.Name, prefixOf(route.Dst)}
 		own := slices.DeleteFunc(slices.Clone(addrs), func(addr netlink.Addr) bool { return !accountsFor(addr, route) || !l.isRouterAt(link.Name, addr) })
@@ -42,16 +43,16 @@ func (l *layout) addPublicGuests(link *netlink.LinkAttrs, onlyGuests bool, addrs
 			continue
 		}
 		l.near = append(l.near, to.subnet)
-		likeLAN, served := hasPrivate && to.subnet.Bits() >= 48, l.served[link.Name]
+		likeLAN, served := hasPrivate && to.subnet.Bits() >= 48, l.served[link.Name] || advertises
 		// A modem may use the machine as its router, so a subnet that may have been announced must be served itself.
 		isVouchedFor := func(addr netlink.Addr) bool {
-			return served && addr.Flags&unix.IFA_F_PERMANENT != 0 || l.served[servedKey(link.Name, prefixOf(addr.IPNet))]
+			return advertises || served && isFixed(addr) || l.served[servedKey(link.Name, prefixOf(addr.IPNet))]
 		}
 		if onlyGuests || likeLAN && slices.ContainsFunc(own, isVouchedFor) {
 			l.publicGuests = append(l.publicGuests, to)
 			continue
 		}
-		if likeLAN {
+		if likeLAN && slices.ContainsFunc(own, isFixed) && !hasRouter { // a provider would know the client by a roll call
 			l.likeLANs[link.Name] = true
 		}
 		for _, addr := range own {
@@ -60,6 +61,8 @@ func (l *layout) addPublicGuests(link *netlink.LinkAttrs, onlyGuests bool, addrs
 		}
 	}
 }
+
+func isFixed(addr netlink.Addr) bool { return addr.Flags&unix.IFA_F_PERMANENT != 0 }
 
 // accountsFor reports whether a route leads within an address's subnet, or by a gateway within the range of its provider.
 func accountsFor(addr netlink.Addr, route netlink.Route) bool {
@@ -85,7 +88,7 @@ func (l *layout) isRouterAt(link string, addr netlink.Addr) bool {
 	conf := "/proc/sys/net/ipv6/conf/"
 	adverts := setting(conf + link + "/accept_ra")
 	learns := adverts == "2" || adverts == "1" && setting(conf+link+"/forwarding") == "0"
-	return setting(conf+"all/forwarding") != "0" && (addr.Flags&unix.IFA_F_PERMANENT != 0 || !learns)
+	return setting(conf+"all/forwarding") != "0" && (isFixed(addr) || !learns)
 }
 
 func (l *layout) addPrivate(link *netlink.LinkAttrs, subnets []netip.Prefix) {

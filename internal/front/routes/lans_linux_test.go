@@ -467,7 +467,7 @@ func TestAGuestWithAPublicAddressIsAnsweredByTheLocalNetwork(t *testing.T) {
 	sendUntilHeard(t, host, "2001:db8:1::2", 5004, guest)
 }
 
-func TestASubnetWithALifetimeIsTheGuestsOnlyIfItsOwnHostsAre(t *testing.T) {
+func TestASubnetWithALifetimeTakesItsOwnHostsOrAnAdvertisement(t *testing.T) {
 	if !isolate(t) {
 		return
 	}
@@ -476,11 +476,19 @@ func TestASubnetWithALifetimeIsTheGuestsOnlyIfItsOwnHostsAre(t *testing.T) {
 		ip(t, "addr add "+addr+" dev cable nodad valid_lft 3600 preferred_lft 3600")
 	}
 	testkit.Check(t, host.IP("addr add 2001:db8:1::2/64 dev eth0 nodad"))
-	capture(t)
-	awaitRoute(t, "2001:db8:1::2", "cable")
-	if got := testkit.Must(interfaces()).publicGuests; len(got) != 1 {
-		t.Errorf("the guests have %v", got)
+	serve(t)
+	c := listenIn(t, host, "[2001:db8:1::2]:0")
+	sendUntilHeard(t, c, "2001:db8::1", int(ft.ServeUDP(t, ft.EchoUDP)), c)
+	if l := testkit.Must(interfaces()); len(l.publicGuests) != 1 || len(l.likeLANs) > 0 {
+		t.Errorf("the guests have %v, and %v get a roll call", l.publicGuests, l.likeLANs)
 	}
+
+	const advertisement = 134
+	radvd := testkit.Must(net.ListenPacket("ip6:58", "fe80::1%cable"))
+	testkit.Eventually(t, "the machine's advertisements vouch for both subnets", func() bool {
+		_, _ = radvd.WriteTo([]byte{advertisement, 15: 0}, &net.IPAddr{IP: net.IPv6linklocalallnodes, Zone: "cable"})
+		return len(testkit.Must(interfaces()).publicGuests) == 2
+	})
 }
 
 func TestAQuietLANIsCalledAgainButNoFormerUplink(t *testing.T) {

@@ -57,6 +57,16 @@ func servedLinks() map[string]bool {
 	return served
 }
 
+// advertisements reports whether the machine has advertised itself as a router on a link, and whether it has heard one do so.
+func advertisements(link string) (sent, heard bool) {
+	fields := strings.Fields(setting("/proc/thread-self/net/dev_snmp6/" + link))
+	isCounted := func(name string) bool {
+		i := slices.Index(fields, name)
+		return i >= 0 && fields[i+1] != "0"
+	}
+	return isCounted("Icmp6OutRouterAdvertisements"), isCounted("Icmp6InRouterAdvertisements")
+}
+
 // The first calls on a link come quickly. The rest are for a host that starts later.
 const quickCalls, rollCallPause, longPause = 5, time.Second, 10 * time.Second
 
