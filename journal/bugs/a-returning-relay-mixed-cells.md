@@ -8,6 +8,6 @@
 
 **Fix.** It remembers the members, and how many accounts had been told, and gives the address back to them. We first had the relay replace such addresses, but `TestACrashIsNoBurn` showed that this throws away 16 that work.
 
-**Cost.** The members change addresses a second time.
+**Cost.** The members keep the addresses that stood in, so they can have more than usual. To free those would only move the mixing there, as a tester of the fix showed (`returning-relay-frees-stand-in-addresses`).
 
 **Test.** `TestAnAddressThatComesBackReturnsToItsCell`.

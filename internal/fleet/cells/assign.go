@@ -194,7 +194,7 @@ func (r *round) fill(n need, size int) bool {
 	for i, addr := range r.free {
 		queue, placed := r.queues[n], 0
 		for j := 0; j < len(queue) && placed < size && queue[j].hazard <= 2*queue[size-1].hazard; j++ {
-			if a := queue[j].account; r.Fits(a, r.state.Cells[addr].Relay) {
+			if a := queue[j].account; r.fits(a, r.state.Cells[addr].Relay) {
 				if n < redundant {
 					r.state.Accounts[a].Since = r.now
 				}

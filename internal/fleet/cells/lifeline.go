@@ -72,6 +72,20 @@ func (t *Table) Reunite(now Time, addr Address, members []Account) {
 	t.state.Cells[addr].Given = now
 }
 
+// Rejoin gives an address that has come back to those of its members that have met no burn.
+// They keep any that they have been given meanwhile, since they know those too.
+func (t *Table) Rejoin(now Time, addr Address, members []Account) {
+	for _, a := range members {
+		if s := &t.state.Accounts[a]; !s.Out && s.Burns == 0 && len(s.cells()) < MaxLanes && t.fits(a, t.state.Cells[addr].Relay) {
+			if len(s.cells()) == 0 {
+				s.Since = now
+			}
+			t.join(a, addr)
+		}
+	}
+	t.state.Cells[addr].Given = now
+}
+
 func (c *Cell) lent() bool { return c.Loans > 0 && len(c.members) == 1 }
 
 func (t *Table) lifelineOf(a Account) Address {

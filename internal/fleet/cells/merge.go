@@ -105,7 +105,7 @@ func (r *round) merge(worthIt float64) bool {
 			if i := slices.IndexFunc(r.Addresses(a), worse); i >= 0 {
 				r.withdraw(a, r.Addresses(a)[i])
 			}
-			if r.Fits(a, relay) {
+			if r.fits(a, relay) {
 				r.join(a, to.addr)
 			}
 		}

@@ -260,8 +260,8 @@ func (t *Table) leave(a Account, addr Address) {
 	t.left = append(t.left, a)
 }
 
-// Fits reports whether an account has no address on a relay yet.
-func (t *Table) Fits(a Account, relay uint16) bool {
+// fits reports whether an account has no address on a relay yet.
+func (t *Table) fits(a Account, relay uint16) bool {
 	return !slices.ContainsFunc(t.Addresses(a), func(in Address) bool { return t.state.Cells[in].Relay == relay })
 }
 

@@ -257,11 +257,16 @@ func TestAnAddressThatComesBackReturnsToItsCell(t *testing.T) {
 	}
 	w.relays[0].down = true
 	w.run(2 * goneAfter)
+	for addr, a := range w.core.Addresses {
+		if members := w.core.table.Members(a.Number); len(members) > 0 {
+			former[addr] = slices.Clone(members)
+		}
+	}
 	w.restart(w.core.snapshot())
 	w.relays[0].down = false
 	w.run(time.Minute)
 	for addr, members := range former {
-		if now := w.core.table.Members(w.core.Addresses[addr].Number); !slices.Equal(now, members) {
+		if now := w.core.table.Members(w.core.Addresses[addr].Number); !slices.Equal(slices.Sorted(slices.Values(now)), slices.Sorted(slices.Values(members))) {
 			t.Errorf("%s has the accounts %v, and had %v", addr, now, members)
 		}
 	}

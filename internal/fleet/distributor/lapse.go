@@ -25,15 +25,12 @@ func (c *core) lapse(now Time, a *address) {
 	c.forget(a)
 }
 
-// restore gives an address that had lapsed back to its members, but for those that have met a burn or got another at its relay.
+// restore gives an address that had lapsed back to its members.
 func (c *core) restore(now Time, entry fleet.Relay) {
 	was, a := c.Lapsed[entry.Addr], &address{Entry: entry, evidence: evidence{quiet: now}}
 	delete(c.Lapsed, entry.Addr)
 	c.Addresses[entry.Addr] = a
-	members := slices.DeleteFunc(slices.Clone(was.Members), func(m cells.Account) bool {
-		return c.table.State().Accounts[m].Burns > 0 || !c.table.Fits(m, entry.ID)
-	})
 	c.enlist(a)
-	c.table.Reunite(now, a.Number, members)
+	c.table.Rejoin(now, a.Number, was.Members)
 	c.table.Shown(a.Number, was.Told-len(c.table.Members(a.Number)))
 }
