@@ -8,6 +8,8 @@
 
 **Fix.** Each writer's tally also has the time that it has skipped because it found the account expired. Missed extensions count only where they reach beyond that.
 
-**Cost.** A tally can have two more numbers, which earlier releases ignore.
+A tester of the fix, a model, found the same fault where the folder had also missed a setting (`used-time-again-after-a-put`). And a payment through a service of the last release could be lost, since its tally says nothing of skipped time (`older-service-loses-crossed-payment`). Such a tally now counts in full.
 
-**Test.** `TestAnExtensionFromAnOldViewGivesNoUsedTimeAgain`.
+**Cost.** A tally has two more numbers, which earlier releases ignore.
+
+**Test.** `TestAnExtensionFromAnOldViewGivesNoUsedTimeAgain`, `TestAnExtensionThatMissedASettingGivesNoUsedTimeAgain`, `TestACrossedPaymentOfAnEarlierReleaseCountsInFull`.

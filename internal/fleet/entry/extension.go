@@ -1,8 +1,8 @@
 package entry
 
 import (
-	"bytes"
 	"encoding/binary"
+	"math"
 )
 
 // A command and the accounts service can extend one account at the same moment, and only the later Expires then holds. So each
@@ -58,42 +58,55 @@ func (s Cells) overruling(stamp uint64) []Cell {
 	return []Cell{{overruled, stamp, uvarints(commands.added, service.added)}}
 }
 
-// addedSince returns the seconds that the setting with this stamp did not know of, if it has said which it knew.
-func (s Cells) addedSince(setting uint64) (seconds uint64, ok bool) {
-	var ofCommands, ofService gain
-	c, ok := s.Get(overruled)
-	readUvarints(c.Value, &ofCommands.added, &ofService.added)
-	_, commands, _ := s.tally(ByCommands)
-	_, service, _ := s.tally(ByService)
-	return commands.since(ofCommands).added + service.since(ofService).added, ok && c.Stamp == setting
-}
-
-// missedBy returns the other's seconds that an expiry with this stamp did not know of, and how many of those
-// it lacks. The rest lie in time that it skipped. One that was set outright misses none.
-func (s Cells) missedBy(expiry uint64) (missed, lacking uint64) {
+// extenderAt returns the one that wrote the expiry with this stamp, unless that was set outright.
+func (s Cells) extenderAt(expiry uint64) (_ Extender, ok bool) {
 	for by := ByCommands; by <= ByService && expiry > Issued; by++ {
-		if stamp, own, known := s.tally(by); stamp == expiry {
-			_, other, knownToOther := s.tally(by.other())
-			own, other = own.since(knownToOther), other.since(known)
-			reach := other.added + other.skipped
-			return other.added, min(other.added, reach-min(reach, own.skipped))
+		if stamp, _, _ := s.tally(by); stamp == expiry {
+			return by, true
 		}
 	}
-	return 0, 0
+	return 0, false
 }
 
-// uvarints leaves out any zeros at the end, as readUvarints expects.
+// crossed returns what an Extender and the other have each gained without the other's knowing.
+func (s Cells) crossed(by Extender) (own, other gain) {
+	_, own, known := s.tally(by)
+	_, other, knownToOther := s.tally(by.other())
+	own, other = own.since(knownToOther), other.since(known)
+	if c, _ := s.Get(Field(by.other())); !readUvarints(c.Value, new(uint64), new(uint64), new(uint64)) {
+		other.skipped = math.MaxUint32 // an earlier release does not say
+	}
+	return own, other
+}
+
+// beyond returns how many of the added seconds lie after so many that another writer has skipped.
+func (g gain) beyond(skipped uint64) uint64 {
+	reach := g.added + g.skipped
+	return min(g.added, reach-min(reach, skipped))
+}
+
+// addedSince returns an Extender's seconds that the setting with this stamp did not know of, if it has said which it knew.
+func (s Cells) addedSince(setting uint64, by Extender) (seconds uint64, ok bool) {
+	var known [2]gain
+	c, ok := s.Get(overruled)
+	readUvarints(c.Value, &known[0].added, &known[1].added)
+	_, own, _ := s.tally(by)
+	return own.since(known[by-ByCommands]).added, ok && c.Stamp == setting
+}
+
 func uvarints(numbers ...uint64) (value []byte) {
 	for _, n := range numbers {
 		value = binary.AppendUvarint(value, n)
 	}
-	return bytes.TrimRight(value, "\x00")
+	return value
 }
 
-func readUvarints(value []byte, into ...*uint64) {
+// readUvarints takes those that are missing for zero, and reports whether none is.
+func readUvarints(value []byte, into ...*uint64) bool {
+	var n int
 	for _, number := range into {
-		var n int
 		*number, n = binary.Uvarint(value)
 		value = value[max(n, 0):]
 	}
+	return n > 0
 }

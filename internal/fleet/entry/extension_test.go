@@ -63,3 +63,29 @@ func TestAnExtensionFromAnOldViewGivesNoUsedTimeAgain(t *testing.T) {
 		}
 	}
 }
+
+// expiryCell returns one that is written at a time in Unix seconds.
+func expiryCell(at, unix int64) Cell {
+	return Cell{Expires, StampAt(uint64(at)*uint64(time.Second)) + 1, Term(fleet.Account{Expires: time.Unix(unix, 0)}, Expires)}
+}
+
+func TestAnExtensionThatMissedASettingGivesNoUsedTimeAgain(t *testing.T) {
+	issued := NewCells(expiryCell(0, 1000))
+	shop := issued.Merge(NewCells(issued.Setting([]Cell{expiryCell(900, 1100)})...))
+	shop = shop.Merge(NewCells(shop.Extension(ByService, expiryCell(1090, 1300), 200)...))
+	stale := NewCells(issued.Extension(ByCommands, expiryCell(1250, 1257), 7)...)
+	if got := shop.Merge(stale).Apply(fleet.Account{}, 0).Expires.Unix(); got != 1307 {
+		t.Errorf("the expiry is %d, want 1307", got)
+	}
+}
+
+func TestACrossedPaymentOfAnEarlierReleaseCountsInFull(t *testing.T) {
+	row := NewCells(expiryCell(0, 1000))
+	row = row.Merge(NewCells(row.Extension(ByCommands, expiryCell(2000, 2100), 100)...))
+	payment := expiryCell(2010, 2130)
+	earlier := NewCells(payment, Cell{Field(ByService), payment.Stamp, []byte{30, 100}})
+	row = row.Merge(NewCells(row.Extension(ByCommands, expiryCell(2020, 2107), 7)...))
+	if got := row.Merge(earlier).Apply(fleet.Account{}, 0).Expires.Unix(); got != 2137 {
+		t.Errorf("the expiry is %d, want 2137", got)
+	}
+}

@@ -54,27 +54,29 @@ func (s Cells) Increase(sum Cell, more uint64) []Cell {
 // mended returns the value of an expiry's or a quota's cell. If that is an increase which
 // missed a setting, it is that setting with the increases that the setting missed.
 func (s Cells) mended(c Cell) uint64 {
-	var missed, lacking uint64
-	if c.Field == Expires {
-		missed, lacking = s.missedBy(c.Stamp)
+	var own, other gain
+	by, extended := s.extenderAt(c.Stamp)
+	if extended = extended && c.Field == Expires; extended {
+		own, other = s.crossed(by)
 	}
 	setting, increase, _ := tracesOf(c.Field)
 	increasedAt, all, basis := s.trace(increase)
-	if increasedAt != c.Stamp {
-		return raised(number(c.Value), lacking)
-	}
 	setAt, known, value := s.trace(setting)
-	if knew, _ := binary.Uvarint(basis); setAt <= knew {
-		return raised(number(c.Value), lacking)
+	if knew, _ := binary.Uvarint(basis); increasedAt != c.Stamp || setAt <= knew {
+		return raised(number(c.Value), other.beyond(own.skipped))
 	}
-	from, more := number(value), missed+all-min(all, known)
-	if c.Field == Expires && from != 0 {
-		from = max(from, c.Stamp*fleet.RevisionStep/uint64(time.Second)) // an extension of one that has passed counts from its own time
-		if seconds, ok := s.addedSince(setAt); ok {
-			more = seconds
+	from := number(value)
+	own = gain{added: all - min(all, known)}
+	if now := c.Stamp * fleet.RevisionStep / uint64(time.Second); c.Field == Expires {
+		own.skipped = now - min(now, from) // an extension of one that has passed counts from its own time
+	}
+	if extended {
+		if seconds, ok := s.addedSince(setAt, by); ok {
+			own.added = seconds
+			other.added, _ = s.addedSince(setAt, by.other())
 		}
 	}
-	return raised(from, more)
+	return raised(from, own.skipped+own.added+other.beyond(own.skipped))
 }
 
 // raised adds to a limit, where zero stands for none.
