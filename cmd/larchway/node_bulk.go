@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/netip"
+	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -66,6 +67,9 @@ the fleet from then on.`,
 		w := cmd.ErrOrStderr()
 		for _, why := range skipped {
 			fmt.Fprintln(w, "Left out:", why)
+		}
+		if _, missing := os.Lstat(*out); missing != nil {
+			defer a.HandBack(*out)
 		}
 		if err := addNodes(w, a, specs, *out); err != nil {
 			return err

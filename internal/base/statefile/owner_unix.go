@@ -25,7 +25,7 @@ func HandBack(path string, model fs.FileInfo) {
 		return
 	}
 	var file syscall.Stat_t
-	if syscall.Lstat(path, &file) == nil && file.Uid == 0 && file.Nlink == 1 {
+	if syscall.Lstat(path, &file) == nil && file.Uid == 0 && (file.Nlink == 1 || file.Mode&syscall.S_IFMT == syscall.S_IFDIR) {
 		_ = os.Lchown(path, int(owner.Uid), int(owner.Gid)) // some file systems have no owners
 	}
 }

@@ -231,3 +231,15 @@ func (a *Authority) lastLearned(n *Node) (last *Node) {
 	}
 	return cmp.Or(last, n)
 }
+
+// FilesLeaveRelaysOut reports whether the fleet is too large for the file of an exit that has a firewall.
+func (a *Authority) FilesLeaveRelaysOut() bool {
+	size, firewall := 0, false
+	for _, n := range a.InService() {
+		size, firewall = size+len(n.SignedSettings), firewall || n.Settings.Firewall
+	}
+	for _, r := range a.ExitRecords() {
+		size += len(r.Signed)
+	}
+	return firewall && size > maxRecordBytes
+}

@@ -68,6 +68,9 @@ func Write(dir string, a *authority.Authority, operators *[]netip.Prefix) (warni
 		}
 		nodes = append(nodes, fmt.Sprintf("%s %s %s %s", n.Name, n.Role, slices.Concat(n.MachineAddrs(), []netip.Addr{n.Addr.Addr()})[0], file))
 	}
+	if a.FilesLeaveRelaysOut() {
+		warnings = append(warnings, `the exits' files have no room for all relays. Once the exits run, "larchway fleet sync" has their firewalls admit the rest.`)
+	}
 	return append(warnings, FirewallWarnings(a)...), errors.Join(err, writeScript(dir, a, nodes))
 }
 
