@@ -119,7 +119,7 @@ key, so no customer is cut off. If the key was stolen, that includes what the th
 			}
 		}
 		if last.service && !last.quorum {
-			return errors.New("the key is revoked, but no more than half of the exits answer, so its latest changes may be missing: run this again within a day, once more do")
+			return errors.New(`the key is revoked, but its latest changes may be missing: run "larchway fleet sync" within a day, when more than half of the exits answer`)
 		}
 		fmt.Fprintf(cmd.ErrOrStderr(), "Revoked the key %q.\n", *name)
 		return nil

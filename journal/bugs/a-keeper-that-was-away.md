@@ -12,5 +12,9 @@ We considered trusting the note if the other keepers were already down when it w
 
 **Cost.** An exit writes 8 bytes every second, with no sync. Our first version kept the time in the store, which made an idle exit sync every 2 s. If it is away for longer than 8 s while an account's other keepers are down, resets and the service's calls on that account fail until one of those is back or they are retired.
 What was used during a shorter absence can still be missing, as the last seconds of a crashed exit are.
+Issuing and deleting an account need no count, and go on (`pause-of-last-exit-stops-shop`).
+
+**Still open.** A tester of the fix, a model, got an old count from an exit that was cut off, and from two that came back together (`cut-off-keeper-loses-reset`).
+Neither can tell that from the death of the other keepers. To refuse then would stop renewals whenever one of two exits is down. `TestAKeeperThatWasCutOffVouchesForNoOldCount` is expected to fail.
 
 **Tests.** `TestAKeeperThatWasAwayVouchesForNoOldCount`, `TestAKeeperThatWasPausedVouchesOnlyOnceItHasCaughtUp`.

@@ -8,6 +8,6 @@
 
 **Fix.** It is put in place after the commit, as a node's file is.
 
-An earlier tester had suspected a related loss. `accounts key revoke` signs the key's changes again, and could miss some if few exits answered. It still revokes the key then, but fails and asks to be run again.
+An earlier tester had suspected a related loss. `accounts key revoke` signs the key's changes again, and could miss some if few exits answered. It still revokes the key then, but fails and asks for `fleet sync`. It first asked for a repeat, which would revoke a new key of the same name (`repeated-key-revoke-hits-replacement`).
 
 **Test.** `TestAKeyThatIsNotLoggedHasNoFile`, `TestAKeysRevocationIsNotDoneWhileItsChangesMayBeMissing`.

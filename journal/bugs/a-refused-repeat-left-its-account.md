@@ -9,6 +9,8 @@
 **Fix.** A command that has heard from more than half of the exits marks the accounts that it issues. Such an account proves that the first try was not confirmed, so the repeat withdraws its own and gets 409.
 If the other account has no mark, as after `--offline`, the first try may have been confirmed. The repeat then gets 200 and its account, and `fleet sync` warns of the two as it always has.
 
+A tester of the fix, a model, killed a command between its mark and its delivery, and the shop then sold the name (`repeat-revokes-confirmed-account`). So the mark counts only against an older account that nobody has changed.
+
 **Cost.** In a network with a service, the mark adds 3 bytes to each account that a command issues.
 
-**Tests.** `TestARepeatThatIsRefusedLeavesNoAccount`, `TestARepeatGivesWayToACommandThatFoundItsNameFree`.
+**Tests.** `TestARepeatThatIsRefusedLeavesNoAccount`, `TestARepeatKeepsAnAccountThatWasSoldAfterAKilledCommand`, `TestARepeatGivesWayToACommandThatFoundItsNameFree`.

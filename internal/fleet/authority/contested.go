@@ -41,3 +41,8 @@ func (a *Registrar) YieldNames(accounts []NewAccount) (names []string, err error
 
 // NameWasFree reports whether a command issued the account, and knew that the service had confirmed no other of its name.
 func (u User) NameWasFree() bool { return entry.Cells(u.attached).Has(entry.NameWasFree) }
+
+// UntouchedSinceBefore reports whether the account is older than another, and still has the terms with which it was issued.
+func (u User) UntouchedSinceBefore(other User) bool {
+	return u.issued < other.issued && u.amended <= u.issued
+}

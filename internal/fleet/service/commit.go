@@ -100,7 +100,7 @@ func (s *Service) commitAll(ctx context.Context) {
 		lease, err := takeLease(ctx, st, s.writer(st))
 		pulls := s.pulls.Load()
 		if err == nil {
-			order, err = s.commit(st, lease, batch)
+			order, err = s.commit(ctx, st, lease, batch)
 		}
 		s.tasks.Go(func() {
 			var sums directory.Sums
@@ -111,7 +111,7 @@ func (s *Service) commitAll(ctx context.Context) {
 				err = lease.checkKept(ctx)
 			}
 			if err == nil && slices.ContainsFunc(batch, func(j *job) bool { return j.ifRaced != nil }) {
-				_, err = hearOthers(ctx, st, directory.LeaseRequest{Writer: lease.Writer})
+				_, err = hearOthers(ctx, st, poll{LeaseRequest: directory.LeaseRequest{Writer: lease.Writer}})
 			}
 			for _, j := range batch {
 				j.raced = s.pulls.Load() != pulls
@@ -135,7 +135,8 @@ func takeSome[T any](ctx context.Context, queue chan T, most int) (items []T) {
 	return items
 }
 
-func (s *Service) commit(st state, lease *lease, batch []*job) (order directory.Store, err error) {
+func (s *Service) commit(ctx context.Context, st state, lease *lease, batch []*job) (order directory.Store, err error) {
+	var lost error
 	err = s.db.During(st.life).Update(func(tx *logdb.Tx) error {
 		registrar, err := s.registrar.Within(tx, st.roster)
 		if err != nil {
@@ -159,22 +160,21 @@ func (s *Service) commit(st state, lease *lease, batch []*job) (order directory.
 				}
 			}
 		})
-		if lease.contested && lease.expired() {
-			return errLeased
-		}
 		order.Writer, order.Ask, order.Ends = lease.Writer, w.asked, lease.Tickets
-		return nil
+		lost = lease.checkKept(ctx)
+		return lost
 	})
 	if err != nil {
 		lease.giveUp()
-		s.unwritten.CompareAndSwap(false, !errors.Is(err, logdb.ErrNewLife) && !errors.Is(err, errLeased))
+		s.unwritten.CompareAndSwap(false, !errors.Is(err, logdb.ErrNewLife) && lost == nil)
 	}
 	return order, err
 }
 
+const cellsNote = "cells"
+
 // shareCells lets every instance issue accounts that only cells will serve, once one instance gives those out.
 func shareCells(tx *logdb.Tx, r *authority.Registrar) {
-	const cellsNote = "cells"
 	if tx.Note(cellsNote) != nil {
 		r.HasCells = true
 	} else if r.HasCells {

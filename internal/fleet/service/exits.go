@@ -22,7 +22,7 @@ const (
 
 var (
 	errFarBehind = errors.New("an exit is far behind")
-	errNoKeeper  = errors.New("no exit that keeps the account's use answers")
+	errNoKeeper  = errors.New("no exit that has all of the account's use answers; start the exits that are down, or retire them")
 )
 
 // An exit is the way to one that is in service.

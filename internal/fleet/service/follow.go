@@ -49,6 +49,9 @@ func (s *Service) round(ctx context.Context, st *state, round int) error {
 	var untidy bool
 	read := func(tx *logdb.Tx) error {
 		life, untidy = tx.Life(), !tx.Whole() || tx.Note(logdb.OrphansNote) != nil
+		if st.fault != nil && s.registrar.HasCells { // the database may be a new one
+			tx.SetNote(cellsNote, []byte{1})
+		}
 		return cmp.Or(s.claim(tx), s.readTables(tx, st))
 	}
 	run := s.db.View

@@ -22,9 +22,8 @@ var errLeased = errors.New("an instance with another database is changing accoun
 // A lease keeps instances with other databases from changing accounts during one batch.
 type lease struct {
 	directory.LeaseRequest
-	state     state
-	began     time.Time
-	contested bool
+	state state
+	began time.Time
 }
 
 // takeLease also fetches what others have written.
@@ -32,8 +31,8 @@ func takeLease(ctx context.Context, st state, w directory.Writer) (*lease, error
 	for end := time.Now().Add(storeLimit); ; {
 		l := &lease{state: st, began: time.Now()}
 		l.Writer, l.Tickets = w, []directory.Ticket{directory.Ticket(rand.Uint64())}
-		rival, err := hearOthers(ctx, st, l.LeaseRequest)
-		if l.contested = rival <= rivalLife; err == nil {
+		_, err := hearOthers(ctx, st, poll{LeaseRequest: l.LeaseRequest})
+		if err == nil {
 			return l, nil
 		}
 		l.giveUp()
@@ -48,13 +47,13 @@ func (l *lease) giveUp() { send(l.state.exits, directory.Store{Writer: l.Writer,
 
 func (l *lease) expired() bool { return time.Since(l.began) > directory.LeaseLife }
 
-// checkKept follows the storing of the batch. It fails if another database may have had a lease before that.
+// checkKept fails if another database may have had a lease since this one began. It can be called within a transaction.
 func (l *lease) checkKept(ctx context.Context) error {
 	if !l.expired() {
 		return nil
 	}
 	age := time.Since(l.began)
-	rival, err := hearOthers(ctx, l.state, directory.LeaseRequest{Writer: l.Writer})
+	rival, err := hearOthers(ctx, l.state, poll{LeaseRequest: directory.LeaseRequest{Writer: l.Writer}, onlyAsks: true})
 	if err == nil && rival < age {
 		return errLeased
 	}

@@ -17,8 +17,9 @@ import (
 // A poll asks one exit for what others have written.
 type poll struct {
 	directory.LeaseRequest
-	life    string      // of the database that is to get it
-	answers chan answer // has room for every exit's
+	onlyAsks bool        // nothing is fetched
+	life     string      // of the database that is to get it
+	answers  chan answer // has room for every exit's
 }
 
 type answer struct {
@@ -36,9 +37,9 @@ func (s *Service) writer(st state) directory.Writer {
 
 // hearOthers returns once the database has all that half of the exits have confirmed to other writers, and they have granted the request.
 // It returns how long ago another database asked one of them for a lease.
-func hearOthers(ctx context.Context, st state, request directory.LeaseRequest) (rival time.Duration, _ error) {
+func hearOthers(ctx context.Context, st state, p poll) (rival time.Duration, _ error) {
 	exits := st.exits
-	p := poll{request, st.life, make(chan answer, len(exits))}
+	p.life, p.answers = st.life, make(chan answer, len(exits))
 	for _, e := range exits {
 		select {
 		case e.polls <- p:
@@ -47,11 +48,12 @@ func hearOthers(ctx context.Context, st state, request directory.LeaseRequest) (
 		}
 	}
 	rival = math.MaxInt64
+	hasFirst := false
 	limit, awaited := time.After(storeLimit), slices.Clone(exits)
 	for granted, refused, failed := 0, 0, 0; ; {
 		failing, _ := faults(awaited)
 		switch settled := failing == len(awaited); {
-		case 2*granted > len(exits), 2*granted == len(exits) && refused == 0 && (settled || rival > rivalLife): // a rival could have the other half
+		case 2*granted > len(exits), 2*granted == len(exits) && refused == 0 && (settled || hasFirst && rival > rivalLife): // a rival could have the other half
 			return rival, nil
 		case refused > 0 && (settled || 2*(granted+len(awaited)) <= len(exits)):
 			return rival, errLeased
@@ -69,7 +71,7 @@ func hearOthers(ctx context.Context, st state, request directory.LeaseRequest) (
 			if a.Refused {
 				refused++
 			} else if a.err == nil {
-				granted++
+				granted, hasFirst = granted+1, hasFirst || a.from == exits[0]
 			} else if failed++; 2*failed > len(exits) {
 				return rival, tooFew(exits, a.err)
 			}
@@ -90,7 +92,7 @@ func (s *Service) pollAll(ctx context.Context, e *exit) {
 			request.Tickets = append(request.Tickets, p.Tickets...)
 		}
 		reply, err := e.Lease(ctx, request)
-		if err == nil && !reply.Refused && reply.Mark != pulled {
+		if err == nil && !reply.Refused && reply.Mark != pulled && slices.ContainsFunc(some, func(p poll) bool { return !p.onlyAsks }) {
 			_, err = operator.Even(ctx, s.db.During(life), e.Client, s.fetching, func(operator.Pulled, []entry.ID) []entry.ID { return nil })
 			if s.pulls.Add(1); err == nil {
 				pulled = reply.Mark

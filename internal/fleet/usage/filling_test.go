@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/fleet"
 )
 
@@ -107,5 +108,21 @@ func TestAKeeperThatWasPausedVouchesOnlyOnceItHasCaughtUp(t *testing.T) {
 		r.start(2, other.dir)
 		settle()
 		expect("with the other exit back", restarted, true)
+	})
+}
+
+func TestAKeeperThatWasCutOffVouchesForNoOldCount(t *testing.T) {
+	testkit.KnownIssue(t, `it vouches for 0 bytes`, "an exit that was cut off gives its old count, if the account's other keepers go down before the cut ends")
+	withFleet(t, 2, func(r *rig) {
+		settle()
+		r.setCut(1, true)
+		r.exit(2).Count(ada.ID, 1000, 0)
+		time.Sleep(time.Minute)
+		r.exit(2).crash()
+		r.setCut(1, false)
+		settle()
+		if sum, whole := r.exit(1).SumOf(ada.ID); whole && sum.Total != 1000 {
+			r.Errorf("it vouches for %d bytes", sum.Total)
+		}
 	})
 }

@@ -49,6 +49,8 @@ type call struct {
 	*http.Request
 	admin, username string
 	body            []byte
+
+	needsNoUse bool // its answer shows none, or is of a new account
 }
 
 // routes has the calls that need a token.

@@ -45,7 +45,7 @@ func (s *server) answer(c *call, f func(*service.Work) (authority.User, error)) 
 	var u authority.User
 	var r *authority.Registrar
 	sums, err := s.do(c.Context(), func(w *service.Work) (err error) {
-		if u, err = f(w); err == nil {
+		if u, err = f(w); err == nil && !c.needsNoUse {
 			w.Ask(u.ID)
 		}
 		r = w.Registrar
@@ -118,6 +118,7 @@ func (s *server) modify(c *call) (any, error) {
 
 // remove also revokes any older account that the service gave the name to. That one was never confirmed, or the name would not have been given again.
 func (s *server) remove(c *call) (any, error) {
+	c.needsNoUse = true
 	_, err := s.alter(c, c.once(otherChanges, func(r *authority.Registrar, holders []authority.User) (authority.User, error) {
 		u, err := holder(holders)
 		for _, h := range holders {

@@ -31,6 +31,7 @@ func (s *server) create(c *call) (any, error) {
 			return u, err
 		}
 		isRepeat := slices.ContainsFunc(holders, func(h authority.User) bool { return h.ID == u.ID })
+		c.needsNoUse = !isRepeat
 		yield := func(w *service.Work) (err error) {
 			yielded, err = yieldName(w.Registrar, u, isRepeat)
 			return err
@@ -66,11 +67,11 @@ func (c *change) enrol(r *authority.Registrar, holders []authority.User) (u auth
 }
 
 // yieldName withdraws an account that is not yet confirmed, if another writer has given out its name at the same moment.
-// A repeat's first try may have been confirmed, unless a command has found the name free.
+// A repeat's first try may have been confirmed, unless a command has since found the name free and nobody has changed the account.
 func yieldName(r *authority.Registrar, u authority.User, isRepeat bool) (yielded bool, _ error) {
 	holders, err := r.Holders(u.Name)
 	prevails := func(h authority.User) bool {
-		return h.ID != u.ID && stillHolds(h, holders) && (!isRepeat || h.NameWasFree())
+		return h.ID != u.ID && stillHolds(h, holders) && (!isRepeat || h.NameWasFree() && u.UntouchedSinceBefore(h))
 	}
 	if !slices.ContainsFunc(holders, prevails) {
 		return false, err

@@ -120,22 +120,14 @@ func TestARepeatGivesWayToACommandThatFoundItsNameFree(t *testing.T) {
 	testkit.Slow(t)
 	r := newRig(t)
 	r.serve(r.newKey("shop", "90d"))
-	post := func() (status int) {
-		r.await("an answer", func() bool {
-			reply, err := r.Try(r.ctx, "order-1", "POST", "/api/user", shop.Fields{"username": "bo"})
-			status = reply.Code
-			return err == nil && status != 503
-		})
-		return status
-	}
 	r.operate("user add --name ada")
-	post()
+	r.order("bo")
 	folder := testkit.Must(authority.Open(r.bed.Net)) // to which that account is as one that reached no exit
 	folder.HeardService = testkit.Must(folder.FindUsers("ada"))[0].NameWasFree()
 	invite := testkit.Must(folder.AddUser("bo", fleet.Account{}))
 	testkit.Check(t, folder.Close())
 	r.operate("fleet sync")
-	if repeat, again := post(), post(); repeat != 409 || again != 409 {
+	if repeat, again := r.order("bo"), r.order("bo"); repeat != 409 || again != 409 {
 		t.Errorf("the repeats got %d and %d", repeat, again)
 	}
 	if list := r.ok("GET /api/users?search=bo", nil); list.Total != 1 || list.Users[0].ID != invite.Account.ID.String() {
@@ -167,4 +159,29 @@ func TestAKeysRevocationIsNotDoneWhileItsChangesMayBeMissing(t *testing.T) {
 	if keys := r.operate("accounts key list"); !strings.Contains(keys, "revoked") {
 		t.Errorf("the key still works:\n%s", keys)
 	}
+}
+
+func TestARepeatKeepsAnAccountThatWasSoldAfterAKilledCommand(t *testing.T) {
+	testkit.Slow(t)
+	r := newRig(t)
+	r.serve(r.newKey("shop", "90d"))
+	folder := testkit.Must(authority.Open(r.bed.Net))
+	folder.HeardService = true
+	testkit.Must(folder.AddUser("bo", fleet.Account{}))
+	testkit.Check(t, folder.Close())
+	r.order("bo")
+	r.operate("fleet sync")
+	if status := r.order("bo"); status != 200 {
+		t.Error("the repeat got", status)
+	}
+}
+
+// order asks for an account, always under the same key, until it has an answer.
+func (r *rig) order(name string) (status int) {
+	r.await("an answer", func() bool {
+		reply, err := r.Try(r.ctx, name, "POST", "/api/user", shop.Fields{"username": name})
+		status = reply.Code
+		return err == nil && status != 503
+	})
+	return status
 }
