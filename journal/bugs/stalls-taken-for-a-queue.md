@@ -1,24 +1,21 @@
-# A machine's stalls pass for a queue (open)
+# A machine's stalls slow a download
 
 **Found by** models that repeated the tests of real processes on a virtual machine whose host was busy. See also [the first measurements](../a-machine-that-stalls.md).
 
-**How it shows.** A failover trial misses its goal of 3 s, and breaks `P4.progress`. In the run that we read, the failover itself took 0.7 s. The client's uploads then crawled for over 20 s, so that the first new fetch took 4.7 s and one stream got nothing for 6.4 s.
-That was on four cores with 14 tests at once. With seven at once, 162 trials of 162 passed. The main job's download falls under its 5 Mbit/s in the same conditions.
+**How it showed.** A failover trial broke `P4.progress`. The failover itself took 0.7 s, but the client's uploads then crawled for over 20 s. That was on four cores with 14 tests at once; with seven at once, 162 trials of 162 passed. The main job's download falls under its 5 Mbit/s in the same conditions.
 
-**Cause.** The sender keeps a queue of about 2 ms, and reads any more delay as a sign that the link is slower. A process that is stopped for 3 to 50 ms adds such delay.
-In the simulator, stopping the client and its exit for about half of the time takes a download on `lossy` from 12 Mbit/s to about 4. That shows the slowdown. It broke no promise there, so the link to the trials' stalls is inferred.
+**Our wrong guess.** We blamed the sender for taking stalls for a queue. In the simulator, stopping the client and its exit for half of the time took a download on `lossy` from 12 Mbit/s to 4. Four changes to the controller then gained nothing: counting noise as jitter for good, allowing larger steps of noise, a queue five times as long, and believing only two readings in a row.
 
-**What was tried.** Each row is four seeds of that story.
+**The test was wrong.** A trace showed the controller holding the link's whole rate, and measuring over 55% loss. The simulator dropped every datagram that reached a paused client, as for a machine that sleeps. A process that stalls finds them in its socket. With that mended, and the controller unchanged, these are the rates of four seeds on `lossy`.
 
-| Change | Mbit/s |
+| Who stalls | Mbit/s |
 |---|---|
-| None, and no stops | 12.2, 12.1, 11.9, 12.2 |
-| None | 4.2, 4.1, 4.0, 2.6 |
-| Count noise as jitter for a session's whole life | 4.6, 4.4, 4.2, 1.8 |
-| Let a step of up to 30 ms count as noise | 1.1, 4.2, 4.1, 3.5 |
-| Keep a queue five times as long | 4.9, 5.0, 4.9, 0.3 |
-| Believe a queue only if two readings in a row show it | 3.2, 3.6, 3.7, 1.7 |
+| Nobody | 12.0 to 12.2 |
+| The client and its exit, half of the time | 9.7 to 10.2 |
+| Those and the relays, half of the time | 9.1 to 9.7 |
+| The same, for 70% of the time | 7.8 to 9.3 |
+| The exit, for 80 ms in each 100 | 3.2 to 3.4 |
 
-Each made the worst seed worse, so none was kept.
+**What is left.** The slowdown of real processes is therefore not explained. There the lab's middlebox stalls too, and work costs processor time, which it does not in the simulator. One real cause in the client was [its collector](a-collector-with-no-room.md).
 
-**Tests.** `TestADownloadKeepsItsRateOnMachinesThatStall` in internal/lab/sim is expected to fail. [Tests that fail by chance](../flaky-tests.md#checks-that-are-expected-to-fail) lists the checks of real processes that may.
+**Test.** `TestADownloadKeepsItsRateOnMachinesThatStall`.

@@ -18,6 +18,7 @@ type process struct {
 	clock   middlebox.Clock
 	dead    bool
 	paused  bool
+	stalled bool     // its pause is one of a busy machine, and not a sleep
 	backlog []func() // what came while it was paused
 }
 
@@ -39,9 +40,18 @@ func (p *process) do(f func()) {
 
 func (p *process) after(d time.Duration, f func()) { p.w.After(d, func() { p.do(f) }) }
 
+// stall takes the processor away for d. What arrives meanwhile waits in the process's sockets.
+func (p *process) stall(d time.Duration) {
+	p.paused, p.stalled = true, true
+	p.w.After(d, p.resume)
+}
+
+// hears reports whether datagrams and connections reach the process.
+func (p *process) hears() bool { return p.running() || p.stalled && !p.dead }
+
 func (p *process) resume() {
 	backlog := p.backlog
-	p.paused, p.backlog = false, nil
+	p.paused, p.stalled, p.backlog = false, false, nil
 	for _, f := range backlog {
 		p.do(f)
 	}

@@ -89,7 +89,7 @@ func (r *relay) receive(c *wire, source netip.Addr, m carrier.Message) {
 func (r *relay) trunkDead(x *exitRun) bool {
 	w, id := r.w, x.host.node.ID
 	cut := w.cut(id, r.ID) && w.Now > r.cutAt+trunkSilence || w.cut(r.ID, id) && w.Now > r.cutAt+unheardSilence
-	return w.Now < x.trunksAt || cut || !x.running() && w.Now > x.silentSince+trunkSilence
+	return w.Now < x.trunksAt || cut || !x.hears() && w.Now > x.silentSince+trunkSilence
 }
 
 func (r *relay) forward(x *exitRun, arrive func()) {

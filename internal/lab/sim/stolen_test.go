@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/base/testkit"
-	"larchway.example/larchway/internal/lab/testbed/bedtest"
 )
 
 // stealTime stops the client and its exit together for half of the time, as a host does that has
@@ -16,16 +15,15 @@ func (t *trial) stealTime() {
 	if t.Random.IntN(30) == 0 {
 		stop *= 16
 	}
-	for _, p := range []*process{t.run.process, t.primaryExit().run.process} {
-		p.paused = true
-		t.After(stop, p.resume)
-	}
+	t.run.stall(stop)
+	t.primaryExit().run.stall(stop)
 	t.After(stop+time.Duration(1+t.Random.Int64N(int64(9*time.Millisecond))), t.stealTime)
 }
 
 // The tests of real processes meet this by chance, on a busy machine. The rate is the main job's.
 func TestADownloadKeepsItsRateOnMachinesThatStall(t *testing.T) {
-	testkit.KnownIssue(t, `Mbit/s$|too slow, or broke a promise: <nil>`, bedtest.SlowedByStalls)
+	testkit.Slow(t)
+	t.Parallel()
 	const length = 30 * second
 	for seed := range uint64(4) {
 		var downloaded uint64

@@ -227,7 +227,7 @@ func (c *wire) end(err error) {
 
 // toClient loses a datagram that comes while the client sleeps.
 func (c *wire) toClient(input func()) {
-	if c.tcp() || c.client.running() {
+	if c.tcp() || c.client.hears() {
 		c.client.do(func() {
 			if !c.closed {
 				input()

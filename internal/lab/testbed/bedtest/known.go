@@ -10,7 +10,7 @@ import (
 )
 
 // SlowedByStalls is the known issue that tests of real processes meet on a busy machine.
-const SlowedByStalls = "the sender takes a machine's short stalls for a queue, and slows down"
+const SlowedByStalls = "a download slows down on a machine that stalls"
 
 // knownStall is more than those stalls have been seen to last.
 const knownStall = 10 * time.Second
