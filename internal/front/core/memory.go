@@ -39,13 +39,18 @@ func TuneRuntime() {
 
 // reviewLimit sets the runtime's soft limit, now and after every collection.
 func reviewLimit() {
-	needed := readMetric("/memory/classes/total:bytes") + readMetric("/gc/heap/live:bytes")
+	live := readMetric("/gc/heap/live:bytes")
+	needed := readMetric("/memory/classes/total:bytes") + live
 	for _, class := range []string{"objects", "free", "released"} {
 		needed -= readMetric("/memory/classes/heap/" + class + ":bytes")
 	}
-	debug.SetMemoryLimit(max(runtimeLimit, needed+leastGarbage))
+	debug.SetMemoryLimit(max(runtimeLimit, needed+garbageRoom(live)))
 	runtime.AddCleanup(new([32]byte), func(struct{}) { reviewLimit() }, struct{}{})
 }
+
+// garbageRoom grows with a heap that is over the limit anyway. Each collection takes longer
+// there, and the runtime keeps 3% of its limit in hand, which would soon be all of leastGarbage.
+func garbageRoom(live int64) int64 { return leastGarbage + max(live-runtimeLimit, 0)/3 }
 
 func readMetric(name string) int64 {
 	sample := []metrics.Sample{{Name: name}}
