@@ -45,7 +45,7 @@ func (p *Pilot) idleAt() Time {
 			a.since = max(a.since, s.Core.LastActive())
 		}
 	}
-	return a.since + session.IdleAfter
+	return a.since + session.IdleAfter - p.pool.WindDown()
 }
 
 // userWaits reports whether a request is waiting out a fault. No byte moves meanwhile,

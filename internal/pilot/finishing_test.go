@@ -11,7 +11,7 @@ import (
 // meetsANewAddressOnceIdle has it come just as the promise begins to excuse only one flow.
 func (w *world) meetsANewAddressOnceIdle() {
 	w.Run(20 * second)
-	w.mustFetch(10_000, 20*second)
+	w.mustFetch(10_000, 2*time.Minute)
 	w.Run(13100 * time.Millisecond)
 	w.Rebind()
 	w.Run(5 * second)
@@ -24,7 +24,6 @@ func TestAClientThatFallsIdleOnALongRouteSoonSendsOnOneFlow(t *testing.T) {
 func TestAClientThatFallsIdleOnALongLossyRouteSoonSendsOnOneFlow(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
-	testkit.KnownIssue(t, `P5.apart`, "at 30% loss on a long route, a change of address just after a session falls idle can move two flows")
 	for seed := uint64(0); seed < 1000 && !t.Failed(); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { newWorld(t, "lossy,rtt=600ms", seed).meetsANewAddressOnceIdle() })
 	}

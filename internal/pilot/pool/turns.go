@@ -20,6 +20,9 @@ import (
 // longestTurn ends the turn of a carrier that is never done.
 const longestTurn = 1500 * time.Millisecond
 
+// longRoute is a round trip of which only a few fit in a carrier's three seconds.
+const longRoute = 350 * time.Millisecond
+
 type turns struct {
 	speaker *Carrier // in an idle session, the one that may send
 	began   Time     // its turn
@@ -45,6 +48,22 @@ func (p *Pool) takeTurns(now Time) {
 		// No carrier is left owing an answer that it was not asked for.
 		c.finishing = c.Held && !quiet && c.owesPings()
 	}
+}
+
+// WindDown returns how long before a session falls idle its carriers should stop their routine pings.
+// On a long route, loss can make each need many seconds to have its last one answered, and a NAT must not find two
+// still sending. The last still leaves in time to show any freeze whose three seconds end before the session is idle.
+func (p *Pool) WindDown() time.Duration {
+	if !p.Any(func(c *Carrier) bool { return c.Kind.Movable() && c.least > longRoute }) {
+		return 0
+	}
+	gap := minGap
+	for _, c := range p.Carriers {
+		if gap = max(gap, p.routineGap(c)); c.Kind.Ordered() {
+			gap = maxGap
+		}
+	}
+	return failAfter - gap
 }
 
 // owesPings reports whether c is in the middle of an exchange.
