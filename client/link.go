@@ -80,8 +80,13 @@ func (l *link) findPrefix(ctx context.Context, uplinks *uplink.Finder) {
 	if !l.start(ctx) {
 		return
 	}
-	l.sent() // the resolver does not say when
-	prefix, err := uplinks.LookUpPrefix(ctx)
+	prefix, err := uplinks.LookUpPrefix(ctx, func(socket syscall.RawConn) {
+		if socket != nil {
+			l.socket.Store(&dialSocket{RawConn: socket})
+		}
+		l.written()
+	})
+	l.sent()
 	now := l.client.lock()
 	defer l.client.unlock(now)
 	l.client.uplinks.LearnPrefix(prefix, err)

@@ -14,8 +14,10 @@ The client now reports a first packet once its socket holds none, or its relay a
 
 `TestFlowsStayApartWhenADialWaitsForARP` failed in 13 of 30 runs before, and in none of 30 after. The machine was busy, and both ran at the lowest priority.
 
+The look-up of a NAT64 prefix was at first reported before it was even written. It now hands over its socket in the same way. `TestALookUpHandsOverItsSocketOnceItHasAsked` shows that part; it was not run against a slow gateway.
+
 **What it costs, and what is left.** These follow from the code, and were not measured.
 
 - A gateway that never answers holds the next dial for up to 4 s, even on another uplink.
-- Only Linux tells. Other systems behave as before, and so does the look-up of a NAT64 prefix.
+- Only Linux tells. Other systems behave as before.
 - A held dial's repeats are still timed from its write, so the first can leave sooner than the budget expects. That matters only if a NAT changes the address in that very second.

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"larchway.example/larchway/internal/dial"
@@ -138,7 +139,8 @@ func prefixOf(answer netip.Addr) (netip.Prefix, bool) {
 
 // LookUpPrefix asks the system's name server for the NAT64 prefix. It returns the
 // zero Prefix if that knows of none. It opens one flow at most, and closes it when ctx ends.
-func (f *Finder) LookUpPrefix(ctx context.Context) (netip.Prefix, error) {
+// It calls written with that flow's socket, each time that the system has taken a question, or at once with nil if it cannot tell.
+func (f *Finder) LookUpPrefix(ctx context.Context, written func(syscall.RawConn)) (netip.Prefix, error) {
 	var dialled atomic.Bool
 	dial := f.DialResolver
 	if dial == nil {
@@ -153,6 +155,11 @@ func (f *Finder) LookUpPrefix(ctx context.Context) (netip.Prefix, error) {
 			dialled.Store(true)
 			context.AfterFunc(ctx, func() { conn.Close() })
 		}
+		if udp, ok := conn.(*net.UDPConn); ok {
+			conn = reportingConn{udp, written}
+		} else if err == nil {
+			written(nil)
+		}
 		return conn, err
 	}}
 	answers, err := resolver.LookupNetIP(ctx, "ip6", probeName)
@@ -165,4 +172,17 @@ func (f *Finder) LookUpPrefix(ctx context.Context) (netip.Prefix, error) {
 		err = nil
 	}
 	return netip.Prefix{}, err
+}
+
+type reportingConn struct {
+	*net.UDPConn
+	written func(syscall.RawConn)
+}
+
+func (c reportingConn) Write(question []byte) (int, error) {
+	n, err := c.UDPConn.Write(question)
+	if socket, err := c.SyscallConn(); err == nil {
+		c.written(socket)
+	}
+	return n, err
 }
