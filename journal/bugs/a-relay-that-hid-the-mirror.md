@@ -14,6 +14,6 @@ An invite with no mirror never takes this branch. The case is now online after 6
 
 **Cost.** A client cannot tell such a relay from a fleet whose exits are all down or long silent, so then too it asks its mirror once a minute.
 
-**Not covered.** Where every carrier freezes, dials follow another plan, which asks no mirror while relays accept them. That is from reading, and was not run.
+**The same elsewhere.** Where every carrier freezes, dials follow another plan, which asked no mirror while relays accepted them. A reviewer, a model, found that by reading. That plan now gives the mirror the same turn.
 
-**Tests.** `TestARelayThatReachesNoExitDoesNotHideTheMirror`, `TestNoMirrorIsAskedWithoutNeed`, `TestAMirrorTakesNoPlaceFromTheLastCall`.
+**Tests.** `TestARelayThatReachesNoExitDoesNotHideTheMirror`, `TestWhereAllFreezeARelayThatReachesNoExitDoesNotHideTheMirror`, `TestNoMirrorIsAskedWithoutNeed`, `TestAMirrorTakesNoPlaceFromTheLastCall`.

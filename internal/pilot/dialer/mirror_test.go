@@ -105,3 +105,17 @@ func TestAMirrorThatAnswersIsAskedJustBeforeTheLastCall(t *testing.T) {
 		}
 	}
 }
+
+func TestWhereAllFreezeARelayThatReachesNoExitDoesNotHideTheMirror(t *testing.T) {
+	for cutOff, want := range map[bool]int{true: 4, false: 0} {
+		s := newSituation(1, make([]ways.Advice, 3)...)
+		at := fetchesIn(t, s, false, func(Time) Needs {
+			h := s.History
+			h.allFreeze, h.trickling, h.attempts, h.fruitless = true, true, 0, 0 // as when a carrier has come up
+			return Needs{Mirror: true, OtherRelays: cutOff}
+		})
+		if min(len(at), 4) != want {
+			t.Errorf("cut off %t: asked at %v", cutOff, at)
+		}
+	}
+}

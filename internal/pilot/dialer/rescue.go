@@ -61,6 +61,9 @@ func (s *Situation) trickle() want {
 		}
 		w.notBefore, w.Dial.Patient = min(w.notBefore, s.Pool.Budget.Promised()), true // an earlier repeat could be a new flow within the second
 	}
+	if s.OtherRelays && s.mirrorsTurn() {
+		w.fetchRelays(w.longest)
+	}
 	return w
 }
 

@@ -79,7 +79,7 @@ func (s *Situation) spare() (want, bool) {
 	switch {
 	case h.allFreeze:
 		w = s.trickle()
-		return w, n.kept == 0
+		return w, n.kept == 0 || w.Errand != NoErrand
 	case s.callGoesOn() && !n.unordered:
 		w.Dial.Kind, w.reserve, w.spread, w.urgent, w.Leisurely = s.kindOver(carrier.UDP), 0, 0, true, false
 	case s.OtherRelays:
