@@ -106,9 +106,13 @@ func (s *Session) unreceiptedSources() (mask uint64) {
 // callPath prefers a path that owes the peer a packet anyway. On a link with no loss,
 // a packet that could overtake the last one follows it instead; see flowletPath.
 func (s *Session) callPath(usable []*path) *path {
-	c, best := &s.call, s.pick(usable, rate.Urgent)
-	if best != nil && s.now-c.sentAt < pathSpread(s.rtt()) && s.control.Loss().Share() < leastLongLoss && slices.Contains(usable, c.path) {
-		return c.path
+	best := s.pick(usable, rate.Urgent)
+	switch {
+	case best == nil || s.control.Loss().Share() >= leastLongLoss:
+	case s.now < s.datagrams.mixedTo:
+		return s.flowletPath(usable, rate.Urgent)
+	case s.couldOvertakeCall(usable):
+		return s.call.path
 	}
 	for _, p := range usable {
 		if best != nil && p.owedAt < best.owedAt && p.suits(rate.Urgent, usable) {
@@ -116,6 +120,11 @@ func (s *Session) callPath(usable []*path) *path {
 		}
 	}
 	return best
+}
+
+// couldOvertakeCall reports whether a packet that leaves now should follow a call's last one on its path.
+func (s *Session) couldOvertakeCall(usable []*path) bool {
+	return s.now-s.call.sentAt < pathSpread(s.rtt()) && slices.Contains(usable, s.call.path)
 }
 
 func (q *datagramSender) smallNext() bool {

@@ -65,6 +65,11 @@ type datagramSender struct {
 
 	flowlet   *path // that datagrams last took on a link with no loss
 	flowletAt Time
+
+	// A call keeps to that path too until mixedTo, if its flow has other datagrams between its own.
+	mixedTo    Time
+	lastFlow   FlowID
+	lastSparse bool
 }
 
 // SendDatagram sends p on a flow. It is delivered whole, at most once, or not
@@ -106,6 +111,11 @@ func (s *Session) SendCounted(now Time, flow FlowID, p []byte, payload int) erro
 	if !s.affordsDatagram(q.held, cost) {
 		return nil
 	}
+	sparse := queue == &q.sparse
+	if flow == q.lastFlow && sparse != q.lastSparse {
+		q.mixedTo = now + callMemory
+	}
+	q.lastFlow, q.lastSparse = flow, sparse
 	q.held += cost
 	s.loan.Charge(cost)
 	s.stats.PayloadSent += uint64(len(p))
@@ -163,6 +173,8 @@ func (s *Session) flowletPath(usable []*path, h rate.Haste) *path {
 		// Others may have failed unnoticed, so they take turns until one has answered.
 		q.flowletAt = s.now
 		return s.pick(usable, h)
+	case paused && s.couldOvertakeCall(usable):
+		q.flowlet = s.call.path
 	case failed || paused || q.flowlet.share.weight < poorWeight:
 		q.flowlet = s.pick(usable, rate.Urgent)
 	}

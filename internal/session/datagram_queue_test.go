@@ -79,6 +79,17 @@ func TestAFlowsCloseDoesNotOvertakeItsLastDatagram(t *testing.T) {
 }
 
 func TestAGamesBurstsKeepTheirOrderOnALinkWithNoLoss(t *testing.T) {
+	expectOrder(t, 50*time.Millisecond, 100, 100, 100)
+}
+
+func TestSpeechAndVideoOnOneFlowKeepTheirOrder(t *testing.T) {
+	expectOrder(t, 20*time.Millisecond, 160, 1200)
+	expectOrder(t, 20*time.Millisecond, 1000, 160)
+}
+
+// expectOrder sends bursts of datagrams of those sizes, over paths of unlike lengths.
+func expectOrder(t *testing.T, gap time.Duration, sizes ...int) {
+	t.Helper()
 	w := world(t, "clean,relay.1.rtt=2ms,relay.2.rtt=4ms,relay.3.rtt=6ms", 1)
 	p := w.Connect(4)
 	c := p.Open()
@@ -95,9 +106,10 @@ func TestAGamesBurstsKeepTheirOrderOnALinkWithNoLoss(t *testing.T) {
 		}
 	}
 	for number := range uint32(600) {
-		_ = p.Exit.SendDatagram(w.Now, 1, append(binary.BigEndian.AppendUint32(nil, number), make([]byte, 96)...))
-		if p.Exit.Flush(); number%3 == 2 {
-			w.Run(50 * time.Millisecond)
+		i := int(number) % len(sizes)
+		_ = p.Exit.SendDatagram(w.Now, 1, append(binary.BigEndian.AppendUint32(nil, number), make([]byte, sizes[i]-4)...))
+		if p.Exit.Flush(); i == len(sizes)-1 {
+			w.Run(gap)
 		}
 	}
 	if overtaken > 3 {
