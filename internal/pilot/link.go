@@ -96,7 +96,7 @@ func (p *Pilot) planCarriers(now Time) {
 	}
 	if !p.ended() {
 		conditions.InUse = p.userWaits(now) || conditions.InUse
-		conditions.Backlogged = p.sessions.Backlogged()
+		conditions.Backlogged, conditions.Rate = p.sessions.Backlogged(), p.speed.rate
 		conditions.Congested, conditions.AskBy = p.sessions.Overloaded() && !p.comparesForBulk(), p.sessions.Lead().Heard()+session.KeepAlive
 		conditions.WantPongs = conditions.WantPongs && (!conditions.Congested && !conditions.AllFreeze || p.sessions.TakeoverAwaitsPongs())
 	}

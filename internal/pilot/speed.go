@@ -35,6 +35,11 @@ const (
 	// When a new quic carrier is slow too, tlsTrials are dialled together. At heavy
 	// loss one may take many seconds or stall in its trial, and success needs them all.
 	tlsTrials = 2
+	// Where under plainLoss of pings are lost, TCP is late only behind a queue. Its load then runs at most
+	// firstLoad ahead of half as much again as it has brought, since TCP would go on sending all of it.
+	plainLoss, firstLoad = 0.1, 10e3
+	// sharedQueue is a delay by which such a carrier shows that it waits in the same queue as the old ones.
+	sharedQueue = 100 * time.Millisecond
 	// On a link that stalls, it takes two loads within secondLook to spend a dial.
 	secondLook = 10 * time.Second
 	// compareWithin bounds the wait for a new carrier.
@@ -48,6 +53,7 @@ type speed struct {
 	peak       float64
 	peakAt     Time
 	slow       int  // samples in a row
+	plain      bool // few pings were lost before those samples, whose queue may drop more
 	doubtUntil Time // a load that finds a throttle by then is the second to do so
 
 	load      load
@@ -66,6 +72,7 @@ type load struct {
 	from          Time          // its first answers are back by then
 	received, all uint64        // by then
 	first         uint64        // what on had received when it began
+	asked         float64       // bytes
 	delay         time.Duration // the longest seen
 }
 
@@ -116,12 +123,18 @@ func (p *Pilot) comparesForBulk() bool {
 func (p *Pilot) planTrials(now Time) {
 	s := &p.speed
 	s.trials = slices.DeleteFunc(s.trials, func(l *link) bool { return l.State == pool.Closed || l.State == pool.Failed && !l.Kind.Ordered() })
+	if i := slices.IndexFunc(s.trials, func(l *link) bool { return p.sharesQueue(l, l.AnsweredAt()-l.Dialled) && p.sharesQueue(l, l.RTT()) }); i >= 0 {
+		p.dropTrials(now, s.trials[i])
+		return
+	}
 	switch i := slices.IndexFunc(s.trials, func(l *link) bool { return l.State == pool.Active && l.Ponged() > 0 }); {
 	case i >= 0:
 		l := s.trials[i]
 		s.trials = slices.Delete(s.trials, i, i+1)
 		p.beginLoad(now, l)
 	case len(s.trials) > 0 || s.wanted > 0:
+	case !p.needs.Kind.Ordered() && s.rate < leastLoad && s.plain:
+		p.compare(now, carrier.TLS, 1) // each handshake takes seconds of such a link
 	case !p.needs.Kind.Ordered():
 		p.compare(now, carrier.TLS, tlsTrials)
 	default:
@@ -142,7 +155,7 @@ func (p *Pilot) sampleSpeed(now Time) {
 	}
 	p.retireStarved(now, total)
 	if s.slow++; rate*collapse > s.peak || !p.sessions.Backlogged() || p.sessions.ExitOverloaded() || p.pool.AllFreeze {
-		s.slow = min(s.slow, 0)
+		s.slow, s.plain = min(s.slow, 0), p.pool.Loss() < plainLoss
 	}
 	if s.slow == 1 {
 		s.rate = rate
@@ -182,12 +195,13 @@ func (p *Pilot) planLoad(now Time) {
 	noQuicker := trial && !l.Kind.Ordered() && l.Delay() > fullQueue && brought < rate*(now-d.began-l.RTT()).Seconds()
 	if l.Up() && !quicker && !noQuicker && (d.from == 0 || !p.due(now, d.from+loadFor)) {
 		for p.due(now, d.next) {
-			if s.comparing == 0 && now > max(l.Ponged(), d.began)+2*l.RTT()+fullQueue {
+			ahead := (p.plainTCP(l) || l.Kind.Ordered() && s.comparing == 0 && s.rate < leastLoad) && d.asked > firstLoad+1.5*brought
+			if ahead || s.comparing == 0 && now > max(l.Ponged(), d.began)+2*l.RTT()+fullQueue {
 				d.next = now + fullQueue/8
 				continue
 			}
 			size := float64(p.pool.Fill(now, l.Carrier))
-			if !l.Kind.Ordered() {
+			if d.asked += size; !l.Kind.Ordered() {
 				size *= 1 - p.pool.Loss()
 			}
 			d.next += time.Duration(size / (loadFactor * rate) * float64(time.Second))
@@ -237,6 +251,28 @@ func (p *Pilot) endTrial(now Time, l *link, quick bool) {
 	case quick:
 		s.winner = l
 		p.beginLoad(now, p.links[old])
+	case p.sharesQueue(l, l.RTT()):
+		p.dropTrials(now, l)
+	}
+}
+
+func (p *Pilot) plainTCP(l *link) bool { return l.Kind.Ordered() && p.speed.plain }
+
+// sharesQueue reports whether such a round trip of a tls trial shows that it is no way round what slows the quic carriers.
+func (p *Pilot) sharesQueue(l *link, trip time.Duration) bool {
+	return p.plainTCP(l) && p.pool.Any(func(o *pool.Carrier) bool {
+		return o.Alive() && !o.Kind.Ordered() && o.Delay() > sharedQueue && trip > o.RTT()+max(sharedQueue, o.Delay()/3)
+	})
+}
+
+// dropTrials ends a comparison which has shown that the link is slow. TCP's resends would take much of it for a minute.
+func (p *Pilot) dropTrials(now Time, shown *link) {
+	s := &p.speed
+	s.comparing, s.peak, p.dirty = 0, s.rate, true
+	for _, l := range append(s.trials, shown) {
+		if l.State != pool.Closed {
+			p.pool.Close(now, l.Carrier, "replaced")
+		}
 	}
 }
 

@@ -109,11 +109,14 @@ func (s *Session) restraint() time.Duration {
 	return 0
 }
 
-// gathering returns how long a client's receipts and lazy signals wait for each other.
-// Each packet takes a place in a slow exit's queue, beside which this wait is short.
+// gathering returns how long receipts and lazy signals wait for each other.
+// Each packet takes a place in a slow exit's queue or a choked link's, beside which this wait is short.
 func (s *Session) gathering() time.Duration {
 	if c := &s.congestion; c.backoff > 0 && s.config.Role == Client && c.trip > slowTrip {
 		return min(c.trip/4, longestGathering)
+	}
+	if s.choked() && !s.receiptsQueue() {
+		return chokedGathering
 	}
 	return 0
 }

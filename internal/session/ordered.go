@@ -72,6 +72,7 @@ type pipes struct {
 	overtaken     rate.Mean // of the packets on paths that reorder
 	datagramBytes float64
 	datagramAt    Time
+	crawling      bool // they carry next to nothing either way; known only while they are backed up
 	alone         bool // only one is usable
 }
 

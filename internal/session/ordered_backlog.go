@@ -32,6 +32,7 @@ func (s *Session) reviewBacklog(usable []*path) {
 		delivered += p.pipe.delivered.Within(s.now, quickSpan)
 		received += p.pipe.received.Within(s.now, quickSpan)
 	}
+	s.pipes.crawling = float64(max(delivered, received)) < crawl*quickSpan.Seconds()
 	if float64(max(delivered, received)) > quickPipes*quickSpan.Seconds() {
 		s.pipes.backedUpTo = 0
 	} else if late {

@@ -51,7 +51,7 @@ func (st *Stream) reviewStandstill(resuming bool) bool {
 	} else if s.now < st.reinjectedAt+st.backoff() {
 		w.bytes, w.confirm = w.bytes && w.tries == 0, false
 	}
-	w.everywhere = !s.Congested() && (w.bytes && (s.backedUp() || w.tries > 0 && s.now-w.since >= everywhereAfter) || w.confirm && unheard >= everywhereAfter)
+	w.everywhere = !s.Congested() && !s.choked() && (w.bytes && (s.backedUp() || w.tries > 0 && s.now-w.since >= everywhereAfter) || w.confirm && unheard >= everywhereAfter)
 	return sending || confirming
 }
 
@@ -85,6 +85,8 @@ func (st *Stream) backoff() time.Duration {
 		return 0
 	case st.s.lonePipeCrawls(), st.s.backedUp():
 		return longestBackoff // only the carrier's queue loses any
+	case st.out.Reached() > 0 && st.s.choked():
+		return longestBackoff
 	case st.headSize() <= 2*reinjectSize:
 		return 0 // it costs little
 	}

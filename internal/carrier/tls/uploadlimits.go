@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	sessionrate "larchway.example/larchway/internal/session/rate"
 )
 
 const (
@@ -19,6 +21,9 @@ const (
 	// Where it takes only so many in a second, each refusal doubles the gap up to
 	// longestBackoff, and each backoffLife without one halves it.
 	longestBackoff, backoffLife = 500 * time.Millisecond, time.Minute
+	// On a slow link, small requests and their answers can keep its queues full. So uploads are also
+	// as far apart as the queue that has stood for standingFor, up to longestQueuedGap.
+	standingFor, longestQueuedGap = time.Second, 400 * time.Millisecond
 	// Status 503 is what nginx's limiter answers, and also what any CDN does now and then. It counts
 	// as a limit once so many of the last 64 uploads have had it. See journal/ordinary-requests.md.
 	limitingFailures = 6
@@ -47,7 +52,9 @@ type uploadLimits struct {
 	shrunkAt  time.Time
 	backoff   time.Duration
 	refusedAt time.Time
-	failures  uint64 // has a bit for each recent upload, which is set if that had status 503
+	// The least time that an answer has taken: over minutes, and of late.
+	bare, standing sessionrate.Floor
+	failures       uint64 // has a bit for each recent upload, which is set if that had status 503
 }
 
 func newUploadLimits(cdn netip.AddrPort) *uploadLimits {
@@ -72,6 +79,14 @@ func (l *uploadLimits) passed(size int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.largest, l.failures = max(l.largest, size), l.failures<<1
+}
+
+// answered notes how long that took.
+func (l *uploadLimits) answered(took time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.bare.Add(clock(), took, routeMemory)
+	l.standing.Add(clock(), took, standingFor)
 }
 
 // refused notes that one has not. CDNs differ in the status that they give a body which is too large, so
@@ -134,6 +149,7 @@ func (l *uploadLimits) nextTurn() (_ *rate.Reservation, strict bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	usual, backoff := l.usualGap(), l.backoffLocked()
-	l.pace.SetLimit(rate.Every(max(usual, backoff)))
+	queued := min(l.standing.Value()-l.bare.Value(), longestQueuedGap)
+	l.pace.SetLimit(rate.Every(max(usual, backoff, queued)))
 	return l.pace.Reserve(), backoff > usual
 }

@@ -39,6 +39,26 @@ func TestAReloadOfACDNSlowsUploadsOnlyUntilAConnectionTakesMore(t *testing.T) {
 	})
 }
 
+func TestUploadsAreAsFarApartAsAQueueThatStands(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newUploadLimits(netip.MustParseAddrPort("192.0.2.9:443"))
+		answers := func(took ...time.Duration) {
+			for i := range 30 {
+				l.answered(took[i%len(took)] * time.Millisecond)
+				time.Sleep(100 * time.Millisecond)
+			}
+		}
+		answers(50, 900, 600) // as when TCP resends
+		expectGap(t, l, uploadGap)
+		answers(250, 300)
+		expectGap(t, l, 200*time.Millisecond)
+		answers(2000)
+		expectGap(t, l, longestQueuedGap)
+		answers(50)
+		expectGap(t, l, uploadGap)
+	})
+}
+
 func TestUploadsBackOffWhileACDNFindsThemTooFrequent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l, sent := newUploadLimits(netip.MustParseAddrPort("192.0.2.2:443")), time.Now()

@@ -100,6 +100,7 @@ func (r *requests) heed(status, size int, sent time.Time) {
 	switch status {
 	case http.StatusNoContent:
 		r.limits.passed(size)
+		r.limits.answered(time.Since(sent))
 	case http.StatusNotFound: // the relay has lost the carrier, as the download will show
 	case http.StatusTooManyRequests:
 		r.limits.tooOften(sent)

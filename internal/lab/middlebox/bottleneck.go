@@ -118,7 +118,7 @@ func (e *Engine) carryBeside(now time.Time, b *bottleneck, d Dir, size int) Verd
 	if !b.policer[d].admit(now, size, pol.Police[d], pol.PoliceBurst) {
 		return Verdict{Cause: CausePolicer}
 	}
-	out, ok := pass(now, size, []limit{{&b.queue[d], b.Rate[d], b.Queue}})
+	out, ok := pass(now, size, []limit{{&b.queue[d], b.Rate[d], b.Queue, b.Bucket}})
 	if !ok {
 		return Verdict{Cause: CauseQueue}
 	}

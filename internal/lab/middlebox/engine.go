@@ -195,9 +195,9 @@ func (e *Engine) shape(now time.Time, f *flow, p *Packet) (time.Time, Cause) {
 		depth /= 2 // a stream never backs off, so it would leave no room for others
 	}
 	limits := [...]limit{
-		{&link.queue[d], link.Rate[d], depth},
-		{&f.relay.queue[d], f.relay.rate, depth},
-		{&f.throttle[d], 0, throttleDepth},
+		{&link.queue[d], link.Rate[d], depth, link.Bucket},
+		{&f.relay.queue[d], f.relay.rate, depth, 0},
+		{&f.throttle[d], 0, throttleDepth, 0},
 	}
 	if f.throttled.covers(now, d) {
 		limits[2].rate = f.throttleRate

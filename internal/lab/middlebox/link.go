@@ -20,6 +20,8 @@ type Link struct {
 	Rate  [2]float64    // bit/s, on average; 0 is no limit
 	Queue time.Duration // the longest wait at that rate, then tail drop
 	Loss  [2]float64    // the share of packets lost
+	// Bucket, if set, makes the limit a token bucket of so many bytes, behind a queue that counts bytes.
+	Bucket int
 
 	// The rate follows a recording, from TraceFrom on. Without one it varies by about
 	// the share in Vary, as trace.Generate has it.
@@ -69,6 +71,8 @@ func (l *Link) set(key, value string) error {
 		return l.setRecording(Up, value)
 	case "trace-down":
 		return l.setRecording(Down, value)
+	case "bucket":
+		return parseCount(&l.Bucket, value, 0)
 	case "wander":
 		return parseDuration(&l.Wander.Most, value)
 	case "wander-every":

@@ -45,6 +45,21 @@ type limit struct {
 	queue *queue
 	rate  float64 // bit/s; 0 is no limit
 	depth time.Duration
+	// A limit with a bucket shapes as Linux's tbf does. So many bytes pass at once after a pause, and its
+	// queue holds as many more than depth. It counts bytes, so a small packet fits where a large one does not.
+	bucket int
+}
+
+func (l *limit) sending(size int) time.Duration {
+	return time.Duration(float64(size) * 8 / l.rate * float64(time.Second))
+}
+
+func (l *limit) admits(now time.Time, size int) bool {
+	backlog := max(l.queue.drained.Sub(l.queue.clock(now)), 0)
+	if l.bucket > 0 {
+		backlog += l.sending(size - 2*l.bucket)
+	}
+	return backlog <= l.depth
 }
 
 // pass puts a packet through all of the limits or none, and returns when the
@@ -52,16 +67,15 @@ type limit struct {
 // packet that waits in a slow flow's queue from holding a place in the link's.
 func pass(now time.Time, size int, limits []limit) (out time.Time, ok bool) {
 	for _, l := range limits {
-		if l.rate > 0 && l.queue.drained.Sub(l.queue.clock(now)) > l.depth {
+		if l.rate > 0 && !l.admits(now, size) {
 			return now, false
 		}
 	}
 	out = now
 	for _, l := range limits {
 		if l.rate > 0 {
-			sending := time.Duration(float64(size) * 8 / l.rate * float64(time.Second))
-			l.queue.drained = later(l.queue.clock(now), l.queue.drained).Add(sending)
-			out = later(out, l.queue.empties())
+			l.queue.drained = later(l.queue.clock(now), l.queue.drained).Add(l.sending(size))
+			out = later(out, l.queue.empties().Add(-l.sending(l.bucket)))
 		}
 	}
 	return out, true

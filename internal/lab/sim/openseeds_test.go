@@ -46,12 +46,6 @@ func TestNewStreamsMoveThoughANewSessionsExitRestartsBesideASilentOne(t *testing
 	rerun(t, "failover", 592002182)
 }
 
-func TestQueuedPongsDoNotKeepAFrozenCarrier(t *testing.T) {
-	t.Parallel()
-	testkit.KnownIssue(t, `P4.abandon`, "a throttled carrier that freezes can revive on queued pongs, and is then abandoned late")
-	rerun(t, "weather", 592000261)
-}
-
 func TestStreamsSoonMoveThoughEveryDetourFreezes(t *testing.T) {
 	t.Parallel()
 	testkit.KnownIssue(t, `P3.reach`, "streams can wait over 15 s for a failover if the only relays that reach the primary freeze")

@@ -46,3 +46,8 @@ func TestStreamsMoveOnALoneTLSCarrierAtHeavyLoss(t *testing.T) {
 	testkit.KnownIssue(t, `P4.progress|recovery.steady: .*had just restarted`, "at 30% loss, a stream on a lone tls carrier can stand for over 5 s, above all with a long round trip, fades or no TCP helper")
 	sweep(t, must(Find("censor")), 600, Options{Network: "lossy,rtt=300ms,burst=50ms,block-udp=true; 12s: reset", Length: 15 * time.Second})
 }
+
+func TestQueuedPongsDoNotKeepAFrozenCarrier(t *testing.T) {
+	t.Parallel()
+	rerun(t, "weather", 592000261)
+}

@@ -73,7 +73,9 @@ type detector struct {
 	usedFrom, usedAt Time // the first and last of a user's bytes since a pause, on any carrier
 	heardSince       Time // packets have kept coming since then
 	overtakenUntil   Time // it counts as having a queue of its own until then
+	chokedTo         Time // see choked.go
 	slowSince        Time // round trips have been those of a slow route since then, or 0
+	slowRevived      Time // when it first came back in that time
 	delay
 }
 
@@ -133,7 +135,9 @@ func (p *Pool) RoundTrip(now Time, c *Carrier, began Time) {
 	fresh := now-began < slowRoute && began > p.resumed
 	if c.State == Failed && (fresh || p.keepsComing(now, c)) && !p.muted(c) {
 		c.since, c.flow.Parked = now, c.flow.Parked && !p.Outage() // only one flow is excused for ending an outage
-		c.revived = now
+		if c.revived = now; c.slowSince == 0 || c.slowRevived < c.slowSince {
+			c.slowRevived = now
+		}
 		p.acquit(now, c)
 		p.enter(now, c, Suspect)
 	}
@@ -278,7 +282,7 @@ func (p *Pool) pingGap(now Time, c *Carrier) (gap time.Duration, wanted bool) {
 		gap += min(max(c.worked-c.pinged, 0), gap) // around a lone exchange, a session's round trip stands for one ping
 	}
 	often := p.queuedGap(c)
-	if gap = min(gap, often); p.Congested && !wantPongs {
+	if gap = min(gap, often); (p.Congested || p.choked(now, c) && !p.Lossy()) && !wantPongs {
 		if p.shortLastCall(now, c) {
 			return leastGap, true
 		}

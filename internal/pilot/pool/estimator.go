@@ -67,10 +67,12 @@ func (p *Pool) measure(now Time, c *Carrier, asked Time) {
 		c.slowSince = now
 	}
 	p.noteStall(now, c, asked)
+	p.noteChoke(now, c)
 	// No freeze can be seen in time on such a route, so it is given time for another trip.
+	// The pongs that were queued when it first revived may be the last before a freeze, and earn it none.
 	quicker := p.Any(func(o *Carrier) bool { return o.Alive() && o.latest < quickRoute })
 	shared := p.Congested || p.Any(func(o *Carrier) bool { return o != c && o.slowSince > 0 })
-	if lasted := now - c.slowSince; c.slowSince > 0 && rtt >= tooSlow && !quicker && (lasted > slowFor || shared && lasted > sharedSlowFor) {
+	if lasted := now - c.slowSince; c.slowSince > 0 && rtt >= tooSlow && asked >= c.slowRevived && !quicker && (lasted > slowFor || shared && lasted > sharedSlowFor) {
 		if c.since = max(c.since, now+leastPatience-failAfter); p.Congested {
 			c.since = now
 		}

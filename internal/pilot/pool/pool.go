@@ -67,6 +67,8 @@ type Conditions struct {
 	ExitSilent, WantPongs bool
 	// Backlogged says that one end has more to send than the carriers take.
 	Backlogged bool
+	// Rate is how many bytes a second all carriers have brought of late.
+	Rate float64
 	// AskBy is when the exit starts to count an idle session's five minutes, unless it hears from it.
 	AskBy Time
 	// NextDial is when the next dial is planned, or Never.

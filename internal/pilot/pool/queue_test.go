@@ -48,6 +48,35 @@ func download(seed uint64) func(rtt, length time.Duration) bool {
 	}
 }
 
+// Its last pings before the freeze wait in a throttle's queue, and their pongs revive it.
+func TestPongsFromBeforeARevivalGiveACarrierNoMoreTime(t *testing.T) {
+	e := &echo{now: time.Hour}
+	p := New(e.now, dial.NewBudget(e.now, dial.Gate{}, dial.CountPossible, func() {}), e, rand.New(rand.NewPCG(1, 1)))
+	c := p.Add(e.now, Dial{Kind: carrier.QUIC})
+	p.Up(e.now, c)
+	c.Path, c.Validated = Delivers, true
+	run := func(rtt, most time.Duration, done func() bool) bool {
+		e.rtt = rtt
+		for end := e.now + most; e.now < end && !done(); e.now += time.Millisecond {
+			for ; len(e.due) > 0 && e.due[0] <= e.now; e.due, e.pongs = e.due[1:], e.pongs[1:] {
+				p.Heard(e.now, c, len(e.pongs[0]))
+				p.Pong(e.now, c, e.pongs[0])
+			}
+			p.Tick(e.now, Conditions{InUse: true, Congested: true, NextDial: Never, AskBy: Never})
+		}
+		return done()
+	}
+	const frozen = time.Hour
+	failed := func() bool { return !c.Alive() }
+	run(quickRoute, 6*time.Second, failed)
+	if run(2*time.Second, 6*time.Second, failed) || !run(4*time.Second, time.Minute, failed) || !run(frozen, time.Minute, c.Alive) {
+		t.Fatal("it did not fail behind the queue and revive")
+	}
+	if !run(frozen, 3*time.Second, failed) {
+		t.Error("it was kept for over 3 s")
+	}
+}
+
 // Behind a proxy that ends TCP, only its pongs speak for such a carrier.
 func TestATLSCarrierIsKeptWhileItsQueueGrows(t *testing.T) {
 	testkit.KnownIssue(t, `it was abandoned at a round trip of`, "behind a proxy that ends TCP, a busy tls carrier can be abandoned for a moment when its relay stands for a second or two")

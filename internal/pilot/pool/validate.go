@@ -149,7 +149,7 @@ func (p *Pool) validate(now Time, c *Carrier) {
 	c.queued = max(c.queued, queue)
 	gap := max(fillerGap, queue/2)
 	if p.Any(func(o *Carrier) bool { return o.Validated && o.Alive() }) {
-		gap = max(gap, p.leisurelyGap())
+		gap = max(gap, p.leisurelyGap(), p.chokedGap(now, c))
 	}
 	// One ping asks for a run of packets, as a request would. Where pings are lost, each asks for one, and half are counted on.
 	runs, expected := gap == fillerGap && !c.lacked && p.loss.pings < p.loss.pongs+fillerBatch, c.filling*fillerSize/2

@@ -22,6 +22,8 @@ const (
 	packet = 1280 // bytes on the wire, for the constants that count packets
 
 	minRate, maxRate = 4 * packet, 5e9 // bytes a second
+	// Below thinRate, one packet of our own makes a longer queue than senders like us keep.
+	thinRate = 15 * packet
 	// referenceRate is the one for which constants that scale with the rate are stated.
 	referenceRate = 2.5e6
 
@@ -190,6 +192,9 @@ func (c *Controller) Queued(now time.Duration, s Stamp, delay time.Duration) {
 		c.testDelay(now, r)
 	}
 	c.capacity.rate = c.policer.cap(min(max(c.capacity.rate, minRate), maxRate))
+	if k := &c.capacity; k.rate < thinRate && c.standing.highest > LongQueue {
+		k.usual = min(k.usual, k.rate) // this is no brief dip, and what was planned for more would fill the link
+	}
 	c.last, c.loss.overflowing = r, c.nearlyFull(now, r)
 	c.steer(now, r)
 }

@@ -105,6 +105,8 @@ func (c *Controller) foreign(now time.Duration, r reading) bool {
 	switch {
 	case c.link.even() && k.carried > ownShare*c.link.rate(maxRate):
 		return false // short flights and answers pass the window, and can keep a queue of our own
+	case c.link.rate(maxRate) < thinRate:
+		return false // pongs and handshakes, which no controller counts, keep a queue there
 	case now < c.competition.peersTo && c.canOutwait(fair):
 		return false
 	case c.young() && long && !c.startsExplain(fair) && timed && k.expected() < fair && k.stretch < 0.3:
