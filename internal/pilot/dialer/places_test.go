@@ -144,7 +144,7 @@ func TestALastCallGetsPastABlockedCDNWithoutUDP(t *testing.T) {
 	s := newSituation(1, ways.Advice{}, ways.Advice{})
 	relays := s.Directory.Relays()
 	relays[0].TLSOnly = true
-	s.History.Judged(0, s.Pool, &pool.Carrier{Dial: pool.Dial{Relay: relays[1]}}, dial.Proven)
+	s.History.Judged(0, s.Pool, &pool.Carrier{Dial: pool.Dial{Relay: relays[1]}, State: pool.Active}, dial.Proven)
 	s.Deadline, s.Now = 5*time.Minute, 5*time.Minute-4*time.Second
 	w := want{Plan: Plan{Mode: Outage, Dial: pool.Dial{Kind: carrier.TLS}}, urgent: true, blocked: true, lastCall: true}
 	if s.choose(&w); w.Dial.Relay.TLSOnly {
