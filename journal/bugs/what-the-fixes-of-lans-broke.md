@@ -20,3 +20,4 @@
 **Still open.** A rule that leads guests to another default route cuts them off if it comes before all of ours, or if a later rule refuses the same packets (`TestARuleAheadOfAllOursCutsNobodyOff`).
 A guest passes the firewall by a name whose rule is direct, if its private address is not. Its real address would be tunnelled, and to refuse it would keep containers from an office that the user has named.
 A prefix with a lifetime that the machine does not advertise gets only replies until its own hosts send through the machine, since its link looks like the modem's above.
+The kernel counts advertisements for an interface's whole life, so they still vouch for a port that has since been given to a provider (`TestAFormerLANsAdvertisementVouchesForNoLaterSubnet`).

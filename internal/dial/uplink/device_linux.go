@@ -100,7 +100,22 @@ func hasHostRoute(devices []string) bool {
 		return true
 	}
 	defer table.Close()
-	return listsHostRoute(table, devices, slices.Concat(dnsstub.System().Servers, dnsstub.ReadFile(dnsstub.ResolvedUplinks).Servers)...)
+	return listsHostRoute(table, devices, nameServers()...)
+}
+
+// upstreamFiles list the servers behind systemd-resolved, NetworkManager's forwarder and OpenWrt's.
+var upstreamFiles = []string{dnsstub.ResolvedUplinks, "/run/NetworkManager/no-stub-resolv.conf", "/tmp/resolv.conf.d/resolv.conf.auto"}
+
+// nameServers trusts a file in /tmp only if it is root's.
+func nameServers() []netip.AddrPort {
+	servers := dnsstub.System().Servers
+	for _, path := range upstreamFiles {
+		var file unix.Stat_t
+		if unix.Stat(path, &file) == nil && (file.Uid == 0 || !strings.HasPrefix(path, "/tmp/")) {
+			servers = append(servers, dnsstub.ReadFile(path).Servers...)
+		}
+	}
+	return servers
 }
 
 // listsHostRoute reports whether some single host, other than a name server, is reached through a gateway

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net/netip"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -82,4 +83,16 @@ func expectDSLLine(t *testing.T, nameServers ...netip.AddrPort) {
 func TestADSLLineIsNoTunnelThoughAnotherUplinkRoutesToSomeHost(t *testing.T) {
 	testkit.KnownIssue(t, `taken for a VPN`, "a dead PPP uplink is not left if another uplink has a route to a single host that is no name server, since it may then be a VPN")
 	expectDSLLine(t)
+}
+
+func TestTheServersBehindAForwarderAreNameServers(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("needs root")
+	}
+	defer func(was []string) { upstreamFiles = was }(upstreamFiles)
+	upstreamFiles = []string{t.TempDir() + "/resolv.conf.auto"}
+	testkit.Check(t, os.WriteFile(upstreamFiles[0], fmt.Appendln(nil, "nameserver", routedHost.Addr()), 0o600))
+	if got := nameServers(); !slices.Contains(got, routedHost) {
+		t.Error(got)
+	}
 }

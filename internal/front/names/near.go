@@ -55,7 +55,7 @@ func (r *Resolver) noteNear(name string) {
 func (r *Resolver) nearOnes(name string, addrs []netip.Addr) (near []netip.Addr) {
 	_, hasRule := r.ruleFor(name)
 	addrs = r.deciding(name, addrs)
-	if slices.ContainsFunc(addrs, isPrivate) && slices.ContainsFunc(addrs, isPublic) && !slices.ContainsFunc(addrs, r.LANs.IsNear) {
+	if slices.ContainsFunc(addrs, isPrivate) && slices.ContainsFunc(addrs, isPublic) && !slices.ContainsFunc(addrs, r.LANs.IsNear) && !slices.ContainsFunc(addrs, r.isOwn) {
 		return nil // a site with a stray private record
 	}
 	for _, addr := range addrs {

@@ -61,7 +61,7 @@ func (*allOwn) IsOwn(netip.Addr) bool { return true }
 func TestTheMachinesOwnNameHasItsAddressButNotLoopback(t *testing.T) {
 	r := ruled(t, rules.Tunnel, "direct git.test")
 	r.LANs, r.Bypass = nowhere{}, new(allOwn)
-	if got := r.nearOnes("git.test", []netip.Addr{netip.MustParseAddr("127.0.1.1"), netip.MustParseAddr("192.168.1.1")}); fmt.Sprint(got) != "[192.168.1.1]" {
+	if got := r.nearOnes("git.test", []netip.Addr{netip.MustParseAddr("127.0.1.1"), netip.MustParseAddr("192.168.1.1"), netip.MustParseAddr("2001:db8::1")}); fmt.Sprint(got) != "[192.168.1.1]" {
 		t.Errorf("it is at %v", got)
 	}
 }

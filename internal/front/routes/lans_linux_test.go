@@ -482,13 +482,33 @@ func TestASubnetWithALifetimeTakesItsOwnHostsOrAnAdvertisement(t *testing.T) {
 	if l := testkit.Must(interfaces()); len(l.publicGuests) != 1 || len(l.likeLANs) > 0 {
 		t.Errorf("the guests have %v, and %v get a roll call", l.publicGuests, l.likeLANs)
 	}
+	if advertise(t, "cable"); len(testkit.Must(interfaces()).publicGuests) != 2 {
+		t.Error("the machine's advertisement does not vouch for both subnets")
+	}
+}
 
+func advertise(t *testing.T, link string) {
 	const advertisement = 134
-	radvd := testkit.Must(net.ListenPacket("ip6:58", "fe80::1%cable"))
-	testkit.Eventually(t, "the machine's advertisements vouch for both subnets", func() bool {
-		_, _ = radvd.WriteTo([]byte{advertisement, 15: 0}, &net.IPAddr{IP: net.IPv6linklocalallnodes, Zone: "cable"})
-		return len(testkit.Must(interfaces()).publicGuests) == 2
+	radvd := testkit.Must(net.ListenPacket("ip6:58", "fe80::1%"+link))
+	defer radvd.Close()
+	testkit.Eventually(t, "an advertisement is sent", func() bool {
+		_, _ = radvd.WriteTo([]byte{advertisement, 15: 0}, &net.IPAddr{IP: net.IPv6linklocalallnodes, Zone: link})
+		sent, _ := advertisements(link)
+		return sent
 	})
+}
+
+func TestAFormerLANsAdvertisementVouchesForNoLaterSubnet(t *testing.T) {
+	testkit.KnownIssue(t, `^exit status 1|is reached in the clear`, "a LAN's port that is given to a provider with no reboot, and keeps a fixed private address, has its IPv6 subnet taken for a LAN")
+	if !isolate(t) {
+		return
+	}
+	attachBoth(t, "cable", 1, false)
+	advertise(t, "cable")
+	ip(t, "addr add 3fff::7/64 dev cable nodad valid_lft 3600 preferred_lft 3600")
+	if got := testkit.Must(interfaces()).publicGuests; got != nil {
+		t.Errorf("%v is reached in the clear", got)
+	}
 }
 
 func TestAQuietLANIsCalledAgainButNoFormerUplink(t *testing.T) {
