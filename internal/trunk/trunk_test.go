@@ -155,6 +155,7 @@ func TestAnExitThatSomeRelaysDoNotReachNamesThoseThatDo(t *testing.T) {
 		p.mute.Store(true)
 	}
 	namesTheWay := func() bool {
+		e.jobs <- func() { e.lateFor = 0 } // or each stall of this machine would rightly silence it for seconds
 		for id := range uint16(inUse) {
 			e.Notify(Route{Relay: relayID + id}, nil)
 		}
