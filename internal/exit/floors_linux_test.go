@@ -76,7 +76,10 @@ func burstAfterIdling(t *testing.T, squeeze func(*memory)) uint32 {
 	p.until("the connection", func() bool { return len(accepted) > 0 })
 	c, got, buf := <-accepted, 0, make([]byte, 1<<20)
 	go func() { _, _ = c.Write(make([]byte, warmUp)) }()
-	p.until("the download", func() bool { got += must(st.Read(x.now(), buf)); return got == warmUp })
+	for got < warmUp {
+		p.until("more of the download", func() bool { return st.Readable() > 0 })
+		got += must(st.Read(x.now(), buf))
+	}
 	borrowed := func() (n int) {
 		x.update(func(s *live, _ session.Time) { n = s.streams[st.ID()].borrowed })
 		return n
