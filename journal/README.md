@@ -226,6 +226,9 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [An interrupted `connect` ended its upload cleanly](bugs/an-interrupted-connect.md)
 - [Five more ways to lose a closed upload](bugs/closed-uploads-and-servers-that-speak.md)
 - [Sessions were given up on evidence that proved nothing](bugs/what-proves-that-a-session-is-over.md)
+- [The offset was too low after a half-close](bugs/a-low-offset-after-a-half-close.md)
+- [Two loose forms of an HTTP head were mishandled](bugs/loose-http-heads.md)
+- [Under gVisor, no upload was confirmed](bugs/no-counts-under-gvisor.md)
 
 ### The whole device
 
@@ -283,6 +286,15 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [Slow exits whose silence passed for good news](bugs/slow-exits-taken-for-good-news.md)
 - [Stand-ins on a full disk](bugs/stand-ins-on-a-full-disk.md)
 - [The phone refuses SRV, TXT and MX queries](bugs/the-phone-refuses-srv-and-txt.md)
+- [A LAN is known by its hosts](bugs/a-lan-is-known-by-its-hosts.md)
+- [A private route that comes after a crash is dropped](bugs/a-private-route-after-a-crash.md)
+- [A prohibition was lost beside an unrelated rule](bugs/a-prohibition-beside-another-rule.md)
+- [A Clash exception that named a group went direct](bugs/an-exception-by-a-groups-name.md)
+- [Direct names on a router](bugs/direct-names-on-a-router.md)
+- [Other programs' rules and subnets beside the device](bugs/other-rules-beside-the-device.md)
+- [A restored state folder repeated stand-ins](bugs/stand-ins-after-a-restore.md)
+- [A range in two columns, and a guest on a second provider's bridge](bugs/two-leaks-found-by-reading.md)
+- [What the fixes of LANs and look-ups broke](bugs/what-the-fixes-of-lans-broke.md)
 
 ### Sessions and dials
 
@@ -368,6 +380,13 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [A machine's stalls pass for a queue (open)](bugs/stalls-taken-for-a-queue.md)
 - [A new address under tls carriers gave eight flows in a minute](bugs/tls-flows-that-a-nat-moved.md)
 - [Very slow links carry far less than they could](bugs/very-slow-links-carry-little.md)
+- [A busy client's collector ran without pause](bugs/a-collector-with-no-room.md)
+- [Too much waited for a silent standby](bugs/everything-waited-for-the-standby.md)
+- [Queued pongs kept a frozen carrier](bugs/queued-pongs-kept-a-frozen-carrier.md)
+- [Quiet relays passed for a cut, and destinations were closed late](bugs/quiet-relays-passed-for-a-cut.md)
+- [The events hid that streams had returned to a draining session](bugs/streams-returned-to-a-draining-session.md)
+- [Behind a CDN, the last call skipped the second uplink](bugs/the-last-call-behind-a-cdn.md)
+- [Video overtook speech on one flow](bugs/video-overtook-speech.md)
 
 ### Exits
 
@@ -423,6 +442,9 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [A kernel with no IPv6 cost a flow its IPv4 datagrams](bugs/one-family-stops-the-other.md)
 - [Only one way of stopping an exit saved its copies](bugs/one-way-to-stop-an-exit.md)
 - [Ports in TIME-WAIT were taken for free where Linux would not reuse them](bugs/time-wait-with-no-timestamps.md)
+- [An exit that had been away vouched for an old count](bugs/a-keeper-that-was-away.md)
+- [Ended sessions' copies stayed on an exit's disk](bugs/copies-stayed-in-their-room.md)
+- [The exit's resolver gave up early, and asked too often](bugs/the-exits-resolver-gave-up-early.md)
 
 ### Upgrades and relays
 
@@ -460,6 +482,11 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [No client could log in while a relay's disk stalled](bugs/logins-wait-for-a-stalled-disk.md)
 - [One address could fill a relay behind a proxy](bugs/one-address-fills-a-proxied-relay.md)
 - [Wildcard sockets answered from another address](bugs/wildcard-sockets-answer-from-elsewhere.md)
+- [An exit sent clients to relays that could not hear it](bugs/a-deaf-relay-was-named-as-a-way.md)
+- [A proxy's ping could break a busy carrier](bugs/a-ping-to-a-full-socket.md)
+- [A relay that came back gave its cells' addresses to others](bugs/a-returning-relay-mixed-cells.md)
+- [Two attempts for cells that have no witness or no room](bugs/cells-with-no-witness-or-no-room.md)
+- [An ICMP error dropped later datagrams](bugs/icmp-dropped-later-datagrams.md)
 
 ### The operator's commands
 
@@ -489,6 +516,21 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [`down_delivered` was too high after a cancel, and too low after a fade](bugs/offsets-of-cancelled-downloads.md)
 - [Exits that were ready without revocations which relays held](bugs/ready-without-the-revocations.md)
 - [Three exits that were down stopped every hold](bugs/three-exits-stop-every-hold.md)
+- [Zero did not lift the timeout of a hold, and null did](bugs/a-holds-timeout-of-zero.md)
+- [A delegated key worked, and could not be revoked](bugs/a-key-that-could-not-be-revoked.md)
+- [The shop's links left out a mirror after a merge](bugs/a-mirror-that-the-shop-missed.md)
+- [The service stayed on a server that was made read-only](bugs/a-read-only-primary-kept-the-service.md)
+- [A repeated request was refused, but its account stayed](bugs/a-refused-repeat-left-its-account.md)
+- [A killed extension counts twice when it is repeated](bugs/a-repeated-extension-counts-twice.md)
+- [A repeated seizure retired the replacement](bugs/a-seizure-that-hit-the-replacement.md)
+- [A suspended account learned new addresses from the mirror](bugs/a-suspended-link-read-the-mirror.md)
+- [An exit's file was too large for systemd](bugs/an-exits-file-outgrew-systemd.md)
+- [An extension that had been corrected came back](bugs/an-overruled-extension-came-back.md)
+- [Writing files under sudo, on FAT, and when killed](bugs/files-on-unusual-disks.md)
+- [The service called itself healthy while no exit could store anything](bugs/healthy-beside-full-exits.md)
+- [An account could not be changed while its pool had no relay](bugs/no-change-without-a-relay.md)
+- [Two databases that took writes at once lost payments](bugs/two-databases-at-once.md)
+- [An extension from an old folder gave used time again](bugs/used-time-given-again.md)
 
 ### Tests and the checker
 
@@ -504,3 +546,4 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [Upgrades on a lossy network, and from the last release](bugs/upgrades-checked-again.md)
 - [The checker asked a dial of a client whose carriers worked](bugs/a-dial-asked-of-a-connected-client.md)
 - [The lab dated a dial late if another flow had just ended](bugs/a-flow-dated-by-anothers-end.md)
+- [Any failure counted as the expected one](bugs/any-failure-was-expected.md)
