@@ -7,5 +7,6 @@
 **Cause.** gVisor answers `TCP_INFO`, but leaves the counts of bytes zero.
 
 **Fix.** A process asks once whether its kernel fills the later fields. If not, it counts as it does on macOS and Windows, and states no offset as exact.
+A tester of that fix, a model, found that an exit there missed a FIN just behind data, since no `EPOLLRDHUP` came. It now reads on until there is nothing.
 
-**Test.** `TestAnExchangeEndsCleanlyUnderGVisor`, which runs itself under runsc.
+**Test.** `TestAnExchangeEndsCleanlyUnderGVisor` and `TestAFINBehindDataIsReadUnderGVisor`, which run themselves under runsc.

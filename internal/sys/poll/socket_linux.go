@@ -8,6 +8,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"larchway.example/larchway/internal/sys/tcpsock"
 )
 
 // ended are the events after which a read or write never has to wait.
@@ -65,12 +67,13 @@ func (s *socket) Readable() bool {
 
 // receive leaves the socket readable, unless it had nothing. A short read from
 // TCP has emptied it, unless the peer uses urgent data, at which each read stops.
+// The kernel that counts no bytes, gVisor, also tells of no FIN that is behind them.
 func (s *socket) receive(p []byte, from *Sockaddr) (int, error) {
 	s.watch.Rearm()
 	size := uint32(unix.SizeofSockaddrInet6)
 	n, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(s.fd), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)),
 		unix.MSG_DONTWAIT, uintptr(unsafe.Pointer(from)), uintptr(unsafe.Pointer(&size)))
-	if errno != unix.EAGAIN && (from != nil || int(n) == len(p) || s.watch.ready.Load()&unix.EPOLLPRI != 0) {
+	if errno != unix.EAGAIN && (from != nil || int(n) == len(p) || s.watch.ready.Load()&unix.EPOLLPRI != 0 || !tcpsock.Exact()) {
 		s.watch.ready.Or(unix.EPOLLIN)
 	}
 	return result(n, errno)
