@@ -118,16 +118,15 @@ func awaitAcknowledgement(c *net.TCPConn) {
 }
 
 // replyAndCutTheUpload returns a destination that resets once its reply is acknowledged and the upload has begun.
-// The upload must wait for replied: on a machine that stalls, a reply can stop behind one that nobody reads (journal/flaky-tests.md).
-func replyAndCutTheUpload(reply []byte) (destination func(*net.TCPConn), replied <-chan struct{}) {
-	done := make(chan struct{})
+// The reply must be more than the sockets hold. A program that shrank its buffer instead would drop segments, and
+// then miss the opening of our window.
+func replyAndCutTheUpload(reply []byte) func(*net.TCPConn) {
 	return func(c *net.TCPConn) {
 		_, _ = c.Write(reply)
 		awaitAcknowledgement(c)
-		close(done)
 		_, _ = c.Read(make([]byte, 1))
 		resetOnceAcknowledged(c)
-	}, done
+	}
 }
 
 func flood(c net.Conn) (err error) {
@@ -289,10 +288,8 @@ func TestAProgramBlockedInAWriteGetsWhatArrivedBeforeTheCut(t *testing.T) {
 	for name, open := range ways {
 		t.Run(name, func(t *testing.T) {
 			p, want := startLoneProxy(t), earlyReply(1<<20, 450<<10)
-			destination, replied := replyAndCutTheUpload(want)
+			destination := replyAndCutTheUpload(want)
 			c := open(p, 1<<30, destination)
-			testkit.Check(t, c.SetReadBuffer(32<<10))
-			testkit.Receive(t, replied)
 			testkit.Check(t, writeMebibytes(c, 64))
 			if got, err := io.ReadAll(c); !bytes.Equal(got, want) || !errors.Is(err, syscall.ECONNRESET) {
 				t.Errorf("read %d of %d bytes, and then %v", len(got), len(want), err)
@@ -323,10 +320,8 @@ func TestAProgramThatOnlyWritesLearnsOfTheCut(t *testing.T) {
 	testkit.Slow(t)
 	for name, open := range ways {
 		t.Run(name, func(t *testing.T) {
-			destination, replied := replyAndCutTheUpload(reply(1<<20, 450<<10))
+			destination := replyAndCutTheUpload(reply(1<<20, 450<<10))
 			c := open(startLoneProxy(t), 1<<40, destination)
-			testkit.Check(t, c.SetReadBuffer(32<<10))
-			testkit.Receive(t, replied)
 			if err := writeMebibytes(c, 1<<10); !errors.Is(err, syscall.ECONNRESET) && !errors.Is(err, syscall.EPIPE) {
 				t.Errorf("its write ended with %v", err)
 			}

@@ -45,7 +45,7 @@ In two tests of the client, a destination writes 450 KiB and reads nothing, whil
 Three guesses were wrong. Shrinking the receive buffer later did not bring the hang on. A deadline for each mebibyte did not cure it. Nor did having the program read 192 KiB, with which 2 runs of 36 still failed.
 So a download may stop behind a stalled upload on the same stream. The cause is not known, and no test shows it reliably.
 
-Both tests are about what follows the reset. Their upload now begins after the reply, and 56 runs of 56 passed. They no longer meet this hang.
+Both tests are about what follows the reset. Their upload now begins after the reply, and 56 runs of 56 passed. That avoided the hang, which has [since been traced](bugs/a-download-behind-an-unread-upload.md).
 
 ## Room for the tests that keep time
 

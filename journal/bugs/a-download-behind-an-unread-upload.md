@@ -2,9 +2,12 @@
 
 Found by a model that was mending [flaky tests](../flaky-tests.md). On a machine that stalled, an exit took only 283 KiB of a reply of 450, while neither end read. Two tests were changed so as not to meet it.
 
-**Not reproduced, and not fixed.** With their uploads begun at once again, and the process stopped for up to 400 ms every few milliseconds, 118 of 118 runs of those tests' cases passed. So did 600 seeds of the same story on a virtual clock.
+Stopping the process did not reproduce it in 118 runs, nor did 600 seeds on a virtual clock. Twelve runs at once on three cores did, in 6 of 100.
 
-One guess fits the figure. 283 KiB is about the first credit of 128 KiB, a floor and a socket's buffer. A client that finds no room for a frame takes back its credit, and gives more only when its program reads, which this one never did.
-That would be no fault, but no run here took back any credit, so it is unproved. The two tests stay as they are, since their first form could fail by chance.
+**Cause.** The tests, and no download had stopped. In all three hangs that were examined, the stream had ended and the proxy had read every byte that reached it.
+The test's program shrank its receive buffer after connecting, and so dropped segments that its window had invited. `ss` showed the proxy's socket resending those, and the program's still probing a window that was open.
+So the two kernel sockets had blocked each other. The first sighting, with 283 KiB taken, was not seen again.
 
-**Test:** `TestAReplyDoesNotStopBehindAnUnreadUpload` keeps the story, and passes with no fix.
+**Fix.** Both tests begin their uploads at once again, and leave the buffer alone. The reply is still more than the sockets hold.
+
+**Tests:** `TestAProgramBlockedInAWriteGetsWhatArrivedBeforeTheCut`, `TestAProgramThatOnlyWritesLearnsOfTheCut`, `TestAReplyDoesNotStopBehindAnUnreadUpload`.
