@@ -59,6 +59,7 @@ type speed struct {
 	load      load
 	comparing Time    // since when, or zero
 	wanted    int     // dials
+	another   bool    // one more is to follow, if those prove nothing
 	trials    []*link // that have yet to be loaded
 	winner    *link   // of those, while an old carrier is loaded again
 }
@@ -109,6 +110,7 @@ func (p *Pilot) planSpeed(now Time) {
 func (p *Pilot) compare(now Time, kind carrier.Kind, dials int) {
 	s := &p.speed
 	s.comparing, s.wanted, s.trials, p.needs.Kind, p.dirty = now, dials, nil, kind, true
+	s.another = false
 }
 
 // comparesForBulk reports whether a comparison is under way for a session that does more than trickle.
@@ -135,6 +137,9 @@ func (p *Pilot) planTrials(now Time) {
 	case len(s.trials) > 0 || s.wanted > 0:
 	case !p.needs.Kind.Ordered() && s.rate < leastLoad && s.plain:
 		p.compare(now, carrier.TLS, 1) // each handshake takes seconds of such a link
+		s.another = true
+	case s.another:
+		p.compare(now, carrier.TLS, 1) // the first showed no shared queue, and its relay may be blocked or freeze
 	case !p.needs.Kind.Ordered():
 		p.compare(now, carrier.TLS, tlsTrials)
 	default:

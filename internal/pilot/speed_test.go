@@ -22,3 +22,24 @@ func TestACarrierThatTheExitPassesOverIsNotReplaced(t *testing.T) {
 		return 0
 	})
 }
+
+func TestOneBlockedTrialDoesNotKeepAClientOnSlowedUDP(t *testing.T) {
+	seeds(t, "clean,rate-down=2M", func(_ *testing.T, w *world) time.Duration {
+		download := w.settle().fetch(quiet)
+		download.Origin.Send(1 << 30)
+		w.Run(10 * second)
+		blocked := false
+		w.fault("throttle proto=udp rate=24k")
+		dials := w.count(report.Dial)
+		w.NoTCP = true
+		return w.until(2*time.Minute, "quick carrier", func() bool {
+			if n := w.count(report.Dial); n > dials {
+				dials = n
+				_ = w.Fault("throttle proto=udp rate=24k") // none may be left
+			}
+			blocked = blocked || w.count(report.DialFailed) > 0
+			w.NoTCP = !blocked
+			return blocked && download.App.Read > 5e6
+		})
+	})
+}

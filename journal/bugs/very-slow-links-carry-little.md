@@ -24,6 +24,7 @@
 | nginx, 64 up and 1,000 down | 8, 18 | 308 |
 
 **What failed.** A lower floor for the rate, and a longer debt for the pacer, gained nothing in the simulator. Cutting tls trials short at any loss left over a tenth of clients on slowed UDP for good at 30% loss, since a resend looks like a shared queue.
+A single tls trial, in place of two, left a client on slowed UDP if that one relay was blocked or froze. An independent tester of the fix, a model, found that (`one-failed-trial-keeps-slowed-udp`). The second now follows the first, unless that has shown the shared queue (`TestOneBlockedTrialDoesNotKeepAClientOnSlowedUDP`).
 
 **Cost.** In the simulator, with all UDP slowed on `lossy`, half the rate is back after 21 s at the median, where it was 20 (40 seeds). By the code, a confirm on such a link comes up to 250 ms later, and a message through a CDN up to 400 ms later.
 
