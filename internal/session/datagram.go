@@ -67,9 +67,7 @@ type datagramSender struct {
 	flowletAt Time
 
 	// A call keeps to that path too until mixedTo, if its flow has other datagrams between its own.
-	mixedTo    Time
-	lastFlow   FlowID
-	lastSparse bool
+	mixedTo Time
 }
 
 // SendDatagram sends p on a flow. It is delivered whole, at most once, or not
@@ -111,17 +109,17 @@ func (s *Session) SendCounted(now Time, flow FlowID, p []byte, payload int) erro
 	if !s.affordsDatagram(q.held, cost) {
 		return nil
 	}
-	sparse := queue == &q.sparse
-	if flow == q.lastFlow && sparse != q.lastSparse {
-		q.mixedTo = now + callMemory
-	}
-	q.lastFlow, q.lastSparse = flow, sparse
 	q.held += cost
 	s.loan.Charge(cost)
 	s.stats.PayloadSent += uint64(len(p))
 	g := &datagram{flow: q.enter(flow), number: q.next, bytes: p, payload: payload, deadline: now + datagramLife + s.rtt()}
 	g.whole = g.frame(0, len(p)).Append(make([]byte, 0, repair.Padded(wire.DatagramHeaderSize(uint64(flow), q.next)+len(p)+1)))
 	g.bytes = g.whole[len(g.whole)-len(p):]
+	sparse := queue == &q.sparse
+	if g.flow.unfinished > 1 && sparse != g.flow.lastSparse {
+		q.mixedTo = now + callMemory
+	}
+	g.flow.lastSparse = sparse
 	q.push(queue, piece{g, 0, len(p)})
 	q.next++
 	return nil

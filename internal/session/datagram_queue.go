@@ -23,6 +23,7 @@ type outflow struct {
 	unfinished   int
 	sparse, bulk int  // its pieces in each queue
 	waiting      int  // their bytes
+	lastSparse   bool // its latest datagram was
 	closed       bool // the exit is told once none is unfinished
 }
 

@@ -79,35 +79,40 @@ func TestAFlowsCloseDoesNotOvertakeItsLastDatagram(t *testing.T) {
 }
 
 func TestAGamesBurstsKeepTheirOrderOnALinkWithNoLoss(t *testing.T) {
-	expectOrder(t, 50*time.Millisecond, 100, 100, 100)
+	expectOrder(t, 1, 1, 50*time.Millisecond, 100, 100, 100)
 }
 
 func TestSpeechAndVideoOnOneFlowKeepTheirOrder(t *testing.T) {
-	expectOrder(t, 20*time.Millisecond, 160, 1200)
-	expectOrder(t, 20*time.Millisecond, 1000, 160)
+	expectOrder(t, 1, 1, 20*time.Millisecond, 160, 1200)
+	expectOrder(t, 1, 1, 20*time.Millisecond, 1000, 160)
+	for seed := range uint64(6) {
+		expectOrder(t, seed, 2, 20*time.Millisecond, 160, 1200)
+	}
 }
 
 // expectOrder sends bursts of datagrams of those sizes, over paths of unlike lengths.
-func expectOrder(t *testing.T, gap time.Duration, sizes ...int) {
+func expectOrder(t *testing.T, seed uint64, flows int, gap time.Duration, sizes ...int) {
 	t.Helper()
-	w := world(t, "clean,relay.1.rtt=2ms,relay.2.rtt=4ms,relay.3.rtt=6ms", 1)
+	w := world(t, "clean,relay.1.rtt=2ms,relay.2.rtt=4ms,relay.3.rtt=6ms", seed)
 	p := w.Connect(4)
 	c := p.Open()
 	c.App.Send(2 << 20) // which proves the paths
 	c.Origin.Send(2 << 20)
 	w.Run(8 * time.Second)
-	var latest, overtaken uint32
+	latest, overtaken := map[session.FlowID]uint32{}, 0
 	p.Client.OnEvent = func(e session.Event) {
 		if e.Kind == session.Datagram {
 			number := binary.BigEndian.Uint32(e.Data)
-			if latest = max(latest, number); number < latest {
+			if latest[e.Flow] = max(latest[e.Flow], number); number < latest[e.Flow] {
 				overtaken++
 			}
 		}
 	}
 	for number := range uint32(600) {
 		i := int(number) % len(sizes)
-		_ = p.Exit.SendDatagram(w.Now, 1, append(binary.BigEndian.AppendUint32(nil, number), make([]byte, sizes[i]-4)...))
+		for flow := range session.FlowID(flows) {
+			_ = p.Exit.SendDatagram(w.Now, flow+1, append(binary.BigEndian.AppendUint32(nil, number), make([]byte, sizes[i]-4)...))
+		}
 		if p.Exit.Flush(); i == len(sizes)-1 {
 			w.Run(gap)
 		}
