@@ -13,3 +13,6 @@ A tester of the fix, a model, found that the last exit vouched for nothing after
 **Cost.** A few more calls between exits after a start. The replies about use have two new fields.
 
 **Test.** `TestAKeeperVouchesForNoSumThatItHasYetToBeGiven`, `TestAResetTakesNoSilenceForNoUse`.
+
+A later tester, a model, still read 0 after about one wipe in four (`wiped-keeper-still-answers-zero`). A pass left any sheet of the last seconds for its origin to bring, and yet counted as whole. The origin may be the wiped exit, and after a fold that sheet has the whole history.
+A peer that is being filled now gets those too, but for single counts that came after its start. `TestAWipedKeeperIsGivenTheSheetsThatHaveOnlyJustCome` shows it.

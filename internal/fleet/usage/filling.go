@@ -49,6 +49,13 @@ func (p *peer) givenAll(v *view) uint64 {
 	return 0
 }
 
+// needsToFill reports whether the peer must have a sheet before it is told that it has been given all.
+// Only counts that are new in its term are excused, or no pass would be whole in a busy fleet.
+func (p *peer) needsToFill(v *view, one *held) bool {
+	isCount := len(one.Cover) == 1 && slices.Equal(one.Cover, sheet.Only(one.Cover[0].From))
+	return (!isCount || one.came <= time.Duration(p.termBegan.Load())) && p.givenAll(v) == 0
+}
+
 // owes reports whether the peer has yet to say that it has given this exit all.
 func (p *peer) owes(v *view) bool { return p.filled.Load() != v.epoch }
 

@@ -126,3 +126,19 @@ func TestAKeeperThatWasCutOffVouchesForNoOldCount(t *testing.T) {
 		}
 	})
 }
+
+func TestAWipedKeeperIsGivenTheSheetsThatHaveOnlyJustCome(t *testing.T) {
+	withFleet(t, 3, func(r *rig) {
+		settle()
+		r.exit(1).Count(ada.ID, 1000, 0)
+		r.exit(1).Sync(r.Context())
+		r.exit(1).crash()
+		wiped := r.start(1, "")
+		for range 100 {
+			if sum, whole := wiped.SumOf(ada.ID); whole && sum.Total != 1000 {
+				r.Fatalf("it vouches for %d bytes", sum.Total)
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
+}

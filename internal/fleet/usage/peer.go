@@ -58,13 +58,14 @@ type peer struct {
 	id   fleet.NodeID
 	wake chan struct{}
 	// term changes when the peer may have lost sheets, which voids the marks of earlier terms.
-	term    atomic.Uint32
-	epoch   atomic.Uint64        // the peer's
-	greeted atomic.Uint64        // the epoch of this exit that it has heard
-	filled  atomic.Uint64        // the epoch of this exit in which it last said that it had given all
-	gave    atomic.Pointer[pass] // the last in which it lacked nothing
-	dirty   atomic.Bool          // a pass is needed
-	failing atomic.Int64         // the keeper's uptime at the first of the calls that have failed, or zero
+	term      atomic.Uint32
+	termBegan atomic.Int64         // by the keeper's uptime
+	epoch     atomic.Uint64        // the peer's
+	greeted   atomic.Uint64        // the epoch of this exit that it has heard
+	filled    atomic.Uint64        // the epoch of this exit in which it last said that it had given all
+	gave      atomic.Pointer[pass] // the last in which it lacked nothing
+	dirty     atomic.Bool          // a pass is needed
+	failing   atomic.Int64         // the keeper's uptime at the first of the calls that have failed, or zero
 
 	mu       sync.Mutex
 	asks     []fleet.AccountID
@@ -86,6 +87,7 @@ func newPeer(k *Keeper, id fleet.NodeID) *peer {
 }
 
 func (p *peer) startOver() {
+	p.termBegan.Store(int64(p.k.uptime()))
 	p.term.Store(p.k.terms.Add(1))
 	p.dirty.Store(true)
 }
@@ -274,7 +276,7 @@ func (p *peer) fill(r *Request, v *view, hurried bool) []*held {
 				one := h.sheets[head.ID]
 				switch fate := one.fateAt(p); {
 				case fate >= guest:
-				case one.Signer != k.self && !hurried && k.uptime()-one.came < 2*v.pace()+2*tickEvery:
+				case one.Signer != k.self && !hurried && k.uptime()-one.came < 2*v.pace()+2*tickEvery && !p.needsToFill(v, one):
 					p.dirty.Store(true) // its origin is probably about to bring it there
 				case (fate == lacking || fate == refused || fate == unknown && one.fresh) && r.size < 8*pageBytes:
 					if whole, err := k.reader(h, nil)(head); err == nil {
