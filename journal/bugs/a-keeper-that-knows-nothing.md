@@ -16,3 +16,6 @@ A tester of the fix, a model, found that the last exit vouched for nothing after
 
 A later tester, a model, still read 0 after about one wipe in four (`wiped-keeper-still-answers-zero`). A pass left any sheet of the last seconds for its origin to bring, and yet counted as whole. The origin may be the wiped exit, and after a fold that sheet has the whole history.
 A peer that is being filled now gets those too, but for single counts that came after its start. `TestAWipedKeeperIsGivenTheSheetsThatHaveOnlyJustCome` shows it.
+
+The case still failed after that. The first exit's file names no other, so on an empty disk it took itself for the only keeper, and stayed filled when it heard of the rest. It now waits for those that answer, as `TestAWipedKeeperThatKnewOfNoOtherExitAtFirstIsFilledAnew` shows.
+If they are all down, it can still vouch for nothing used.

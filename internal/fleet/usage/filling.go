@@ -61,7 +61,10 @@ func (p *peer) owes(v *view) bool { return p.filled.Load() != v.epoch }
 
 // vouches reports whether this exit keeps a shard, and has been given its sheets.
 func (k *Keeper) vouches(s sheet.Shard) bool {
-	return (len(k.view.Load().peers) == 0 || !k.wasAway(k.config.Now())) && k.isFilled(s)
+	if len(k.view.Load().peers) == 0 { // the view is up to a tick behind
+		return len(k.fleet.Exits()) <= 1 && k.isFilled(s)
+	}
+	return !k.wasAway(k.config.Now()) && k.isFilled(s)
 }
 
 // isFilled is vouches for an exit that has not been away.
@@ -83,7 +86,7 @@ func (k *Keeper) isFilled(s sheet.Shard) bool {
 	if len(v.peers) > 0 && !h.wasFilled.Load() && !slices.ContainsFunc(v.keepers(s), hasGiven) {
 		return false
 	}
-	h.filled.Store(true)
+	h.filled.Store(len(v.peers) > 0) // one with an empty disk may have yet to hear of the others
 	h.wasFilled.Store(true)
 	return true
 }

@@ -142,3 +142,21 @@ func TestAWipedKeeperIsGivenTheSheetsThatHaveOnlyJustCome(t *testing.T) {
 		}
 	})
 }
+
+func TestAWipedKeeperThatKnewOfNoOtherExitAtFirstIsFilledAnew(t *testing.T) {
+	withFleet(t, 2, func(r *rig) {
+		r.exit(1).Count(ada.ID, 1000, 0)
+		settle()
+		r.exit(1).crash()
+		r.exit(2).crash()
+		r.locked(func() { r.exits = r.exits[:1] })
+		wiped := r.open(1, "", false)
+		defer wiped.Abandon()
+		wiped.advance()
+		r.locked(func() { r.exits = r.exits[:2] })
+		wiped.advance()
+		if sum, whole := wiped.SumOf(ada.ID); whole {
+			r.Errorf("it vouches for %d bytes", sum.Total)
+		}
+	})
+}
