@@ -19,7 +19,8 @@
 | `TestPolicies`, `blocked-8` and `tcp-reset` | Never on one commit, but any change of timing draws their samples anew | Of 1,600 seeds, 29% and 47% miss, against limits of 35% and 55%. By chance alone 160 seeds exceed those in about 4% and 2% of draws. Seeds 1 to 160 were the worst of ten sets for `blocked-8` | The same limits over seeds 1 to 480, which is three standard deviations or more |
 | `TestACancelledDownloadStatesWhatItsProgramGot` | 2 of 10 | It took `SO_RCVBUF` for the most that a socket can hold. The socket held 131,555 bytes with a buffer of 131,072, and the event rightly said so | The socket hears nothing more once its bytes are counted, and the event must give exactly that count. 0 of 60 since |
 | `TestExpiryStatesOffsetsAndFreesEverything` | Found by reading | The exit's pulse could undo the test's jump in time, which then passed for a pause | The time of the last pulse never goes back |
-| `TestAnIdleStreamsWindowIsHonouredWhenTheReserveIsOutToo` | Once | One deadline of 20 s covered a download of 8 MiB, which only sets the scene for it and two other tests | Each read has its own |
+| `TestAnIdleStreamsWindowIsHonouredWhenTheReserveIsOutToo` | 2 of 30 | One deadline of 20 s covered a download of 8 MiB, which only sets the scene for it and two other tests | Each read has its own |
+| `TestAHoldEndsAtItsFirstUseAfterASeizure` | 1 of 2 | The seized exit heard of its retirement and rightly ended, which the bed took for a crash | The test tells the bed of that end |
 | The end-to-end package, as root on two cores | Always | It passed Go's limit of ten minutes. Tests with subtests ran one after another | They run together, and the slowest are for CI |
 
 See also [ports](ports-picked-and-bound-later.md) and [TestExpiry](an-expiry-after-a-lost-dial.md).

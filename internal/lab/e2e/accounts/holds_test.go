@@ -63,6 +63,8 @@ func TestAHoldEndsAtItsFirstUseAfterASeizure(t *testing.T) {
 		}
 		time.Sleep(2 * time.Second)
 	}
+	r.bed.Exits[0].Process.Kill()
+	_ = r.bed.Exits[0].AwaitEnd(r.ctx) // it ends by itself if it has learned of its retirement
 }
 
 func TestZeroLiftsAHoldsTimeoutAndNullLeavesIt(t *testing.T) {
