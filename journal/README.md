@@ -387,6 +387,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [The events hid that streams had returned to a draining session](bugs/streams-returned-to-a-draining-session.md)
 - [Behind a CDN, the last call skipped the second uplink](bugs/the-last-call-behind-a-cdn.md)
 - [Video overtook speech on one flow](bugs/video-overtook-speech.md)
+- [What new seeds still break (open)](bugs/what-new-seeds-still-break.md)
 
 ### Exits
 
