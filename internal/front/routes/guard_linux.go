@@ -34,7 +34,7 @@ type Guard struct {
 	resolved  resolvedSteering
 	refusals  refusals
 	former    formerSubnets
-	rollCalls rollCalls
+	solicited solicitations
 	latest    atomic.Pointer[layout]
 
 	changed chan struct{}
@@ -48,7 +48,7 @@ type Guard struct {
 func (g *Guard) start(fd int) error {
 	ctx, stop := context.WithCancel(context.Background())
 	g.stop, g.changed, g.former = stop, make(chan struct{}, 1), formerSubnets{}
-	g.checked = make(chan struct{}, 1)
+	g.checked, g.solicited = make(chan struct{}, 1), solicitations{}
 	if err := errors.Join(
 		g.listen(unix.NETLINK_NETFILTER, unix.NFNLGRP_NFTABLES),
 		g.listen(unix.NETLINK_ROUTE, unix.RTNLGRP_LINK, unix.RTNLGRP_IPV4_NETCONF, unix.RTNLGRP_IPV6_NETCONF,
@@ -195,10 +195,10 @@ func (g *Guard) watch(ctx context.Context) {
 		l, err := layoutBy(g.routes.get, servedLinks())
 		if err == nil {
 			err = errors.Join(g.block(l), g.steer(l))
-			for _, link := range g.rollCalls.due(l) {
-				_ = callRoll(link) // the hosts' own traffic will tell
+			for _, lan := range g.solicited.due(l.possibleLANs) {
+				_ = solicit(lan.own.Addr()) // the next advertisement comes all the same
 				g.signal()
-				time.AfterFunc(rollCallPause, g.signal)
+				time.AfterFunc(answerWait, g.signal)
 			}
 		}
 		if err == nil {

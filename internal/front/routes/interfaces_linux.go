@@ -21,7 +21,6 @@ type layout struct {
 	downlinks []string                  // the rest that have an address, but for loopback and the device
 	subnets   map[string][]netip.Prefix // of each downlink
 	served    map[string]bool           // see servedChain
-	likeLANs  map[string]bool           // the links that are worth a roll call
 	bridges   []string
 	// The ports of bridges are split into those that may lead out, and those that lead only to a guest.
 	ports      []port
@@ -31,6 +30,7 @@ type layout struct {
 
 	publicGuests []guestNet
 	doubtful     []doubtfulNet
+	possibleLANs []possibleLAN
 	// near has the subnets whose packets must not take the device while their own route is missing.
 	near     []netip.Prefix
 	defaults []defaultWay
@@ -56,7 +56,7 @@ func layoutBy(readRoutes func() (*summary, error), served map[string]bool) (l la
 		return l, fmt.Errorf("listing interfaces and routes: %w", err)
 	}
 	l.routes, l.policies = routes, append(families[0].policies(), families[1].policies()...)
-	l.served, l.subnets, l.likeLANs = served, map[string][]netip.Prefix{}, map[string]bool{}
+	l.served, l.subnets = served, map[string][]netip.Prefix{}
 	outward, subnets := routes.uplinks(), map[int][]netip.Prefix{}
 	for _, link := range links {
 		if is := link.Attrs(); served[is.Name] {

@@ -31,11 +31,12 @@ type doubtfulNet struct {
 // addPublicGuests takes a downlink's own subnets, and those of the same provider that are routed to it.
 //
 // A second provider's link can have a fixed address too, so it takes further signs: that the link leads
-// only to guests, or for IPv6 that it is served and also has a fixed private address.
+// only to guests, or for IPv6 that the subnet is served and the link also has a fixed private address.
 func (l *layout) addPublicGuests(link *netlink.LinkAttrs, onlyGuests bool, addrs []netlink.Addr) {
 	addrs = slices.DeleteFunc(slices.Clone(addrs), func(addr netlink.Addr) bool { return addr.LinkIndex != link.Index || addr.IPNet == nil })
 	hasPrivate := slices.ContainsFunc(addrs, func(addr netlink.Addr) bool { return addr.IP.IsPrivate() && isFixed(addr) })
-	advertises, hasRouter := advertisements(link.Name)
+	wasLAN := l.served[link.Name] || hasAdvertised(link.Name)
+	isServed := func(addr netlink.Addr) bool { return l.served[servedKey(link.Name, prefixOf(addr.IPNet))] }
 	for _, route := range l.routes.toGuests[link.Index] {
 		to := guestNet{link.Name, prefixOf(route.Dst)}
 		own := slices.DeleteFunc(slices.Clone(addrs), func(addr netlink.Addr) bool { return !accountsFor(addr, route) || !l.isRouterAt(link.Name, addr) })
@@ -43,21 +44,17 @@ func (l *layout) addPublicGuests(link *netlink.LinkAttrs, onlyGuests bool, addrs
 			continue
 		}
 		l.near = append(l.near, to.subnet)
-		likeLAN, served := hasPrivate && to.subnet.Bits() >= 48, l.served[link.Name] || advertises
-		// A modem may use the machine as its router, so a subnet that may have been announced must be served itself.
-		isVouchedFor := func(addr netlink.Addr) bool {
-			return advertises || served && isFixed(addr) || l.served[servedKey(link.Name, prefixOf(addr.IPNet))]
-		}
-		if onlyGuests || likeLAN && slices.ContainsFunc(own, isVouchedFor) {
+		likeLAN := hasPrivate && to.subnet.Bits() >= 48
+		if onlyGuests || likeLAN && slices.ContainsFunc(own, isServed) {
 			l.publicGuests = append(l.publicGuests, to)
 			continue
 		}
-		if likeLAN && slices.ContainsFunc(own, isFixed) && !hasRouter { // a provider would know the client by a roll call
-			l.likeLANs[link.Name] = true
-		}
 		for _, addr := range own {
+			if lan := (possibleLAN{link.Name, prefixOf(addr.IPNet), isFixed(addr)}); likeLAN && !slices.Contains(l.possibleLANs, lan) {
+				l.possibleLANs = append(l.possibleLANs, lan)
+			}
 			ip := prefixOf(addr.IPNet).Addr()
-			l.doubtful = append(l.doubtful, doubtfulNet{to, netip.PrefixFrom(ip, ip.BitLen()), !likeLAN && !served})
+			l.doubtful = append(l.doubtful, doubtfulNet{to, netip.PrefixFrom(ip, ip.BitLen()), !likeLAN && !wasLAN})
 		}
 	}
 }

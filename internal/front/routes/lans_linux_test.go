@@ -8,7 +8,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/google/nftables"
@@ -41,9 +40,9 @@ func TestOnlyARoutersOwnPublicSubnetsAreReachedOutsideTheTunnel(t *testing.T) {
 		ip(t, args)
 	}
 	before := ip(t, "-6 rule")
+	testkit.Check(t, Block())
+	advertise(t, "home", "2001:db8:1::")
 	_, crash := capture(t)
-	awaitRoute(t, "2001:db8:1::2 mark 1", "home")
-	awaitRoute(t, "2001:db8:1:10::2 mark 1", "home")
 	for query, want := range map[string]string{
 		"2001:db8:1::2": "home", "2001:db8:1::2 mark 1": "home", "2001:db8:1:10::2": "home",
 		"2001:db8:1::2 ipproto udp dport 53": Device, "3fff::2": Device, "2001:db8:2::2": Device, "198.51.100.2": Device, "198.18.0.2": Device,
@@ -411,9 +410,10 @@ func TestALANWithASecondRouterIsNoUplinkWhileTheLineIsDown(t *testing.T) {
 	if !isolate(t) {
 		return
 	}
-	attachBoth(t, "home", 1, true)
+	host := attachBoth(t, "home", 1, true)
 	ip(t, "route add 2001:db8:1:10::/60 via fe80::99 dev home")
-	capture(t)
+	serve(t)
+	sendThrough(t, host)
 	awaitRoute(t, "2001:db8:1::2", "home")
 	ip(t, "link del lan")
 	testkit.Eventually(t, "there is no uplink", func() bool { return testkit.Must(interfaces()).uplinks == nil })
@@ -440,9 +440,7 @@ func expectNoLANAtAProviderThatPosesAsAGuest(t *testing.T, lifetime string) {
 	ip(t, fmt.Sprintf("addr add fd77::7/64 dev modem nodad valid_lft %s preferred_lft %[1]s", lifetime))
 	serve(t)
 	sendUntilHeard(t, c, "2001:db8::1", int(ft.ServeUDP(t, ft.EchoUDP)), c)
-	if got := testkit.Must(interfaces()).publicGuests; got != nil {
-		t.Errorf("%v is reached in the clear", got)
-	}
+	expectNoPublicGuests(t)
 }
 
 func TestAProviderCannotAnnounceThatItsLinkIsALAN(t *testing.T) {
@@ -465,64 +463,4 @@ func TestAGuestWithAPublicAddressIsAnsweredByTheLocalNetwork(t *testing.T) {
 	capture(t)
 	sendUntilHeard(t, guest, "fd09::2", 631, host)
 	sendUntilHeard(t, host, "2001:db8:1::2", 5004, guest)
-}
-
-func TestASubnetWithALifetimeTakesItsOwnHostsOrAnAdvertisement(t *testing.T) {
-	if !isolate(t) {
-		return
-	}
-	host := attachBoth(t, "cable", 1, false)
-	for _, addr := range []string{"2001:db8:1::1/64", "2001:db8:2::1/64"} {
-		ip(t, "addr add "+addr+" dev cable nodad valid_lft 3600 preferred_lft 3600")
-	}
-	testkit.Check(t, host.IP("addr add 2001:db8:1::2/64 dev eth0 nodad"))
-	serve(t)
-	c := listenIn(t, host, "[2001:db8:1::2]:0")
-	sendUntilHeard(t, c, "2001:db8::1", int(ft.ServeUDP(t, ft.EchoUDP)), c)
-	if l := testkit.Must(interfaces()); len(l.publicGuests) != 1 || len(l.likeLANs) > 0 {
-		t.Errorf("the guests have %v, and %v get a roll call", l.publicGuests, l.likeLANs)
-	}
-	if advertise(t, "cable"); len(testkit.Must(interfaces()).publicGuests) != 2 {
-		t.Error("the machine's advertisement does not vouch for both subnets")
-	}
-}
-
-func advertise(t *testing.T, link string) {
-	const advertisement = 134
-	radvd := testkit.Must(net.ListenPacket("ip6:58", "fe80::1%"+link))
-	defer radvd.Close()
-	testkit.Eventually(t, "an advertisement is sent", func() bool {
-		_, _ = radvd.WriteTo([]byte{advertisement, 15: 0}, &net.IPAddr{IP: net.IPv6linklocalallnodes, Zone: link})
-		sent, _ := advertisements(link)
-		return sent
-	})
-}
-
-func TestAFormerLANsAdvertisementVouchesForNoLaterSubnet(t *testing.T) {
-	testkit.KnownIssue(t, `^exit status 1|is reached in the clear`, "a LAN's port that is given to a provider with no reboot, and keeps a fixed private address, has its IPv6 subnet taken for a LAN")
-	if !isolate(t) {
-		return
-	}
-	attachBoth(t, "cable", 1, false)
-	advertise(t, "cable")
-	ip(t, "addr add 3fff::7/64 dev cable nodad valid_lft 3600 preferred_lft 3600")
-	if got := testkit.Must(interfaces()).publicGuests; got != nil {
-		t.Errorf("%v is reached in the clear", got)
-	}
-}
-
-func TestAQuietLANIsCalledAgainButNoFormerUplink(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		out := &summary{outward: map[int]netlink.Route{1: {Dst: families[0].everything()}}}
-		l, calls := layout{routes: out, likeLANs: map[string]bool{"cable": true}}, new(rollCalls)
-		for range 2 * quickCalls {
-			if time.Sleep(longPause); calls.due(l) == nil {
-				t.Fatal("a host that starts now would not be found")
-			}
-		}
-		calls.due(layout{routes: out, uplinks: []string{"cable"}})
-		if time.Sleep(longPause); calls.due(l) != nil {
-			t.Error("a provider is called")
-		}
-	})
 }

@@ -71,7 +71,7 @@ func counted(table *nftables.Table, chain string) map[string]uint64 {
 	for _, r := range rules {
 		for _, e := range r.Exprs {
 			if c, ok := e.(*expr.Counter); ok {
-				packets[commentOf(r)] = c.Packets
+				packets[commentOf(r)] += c.Packets
 			}
 		}
 	}

@@ -1,44 +1,64 @@
 package routes
 
 import (
-	"context"
-	"crypto/rand"
-	"errors"
 	"fmt"
-	"maps"
-	"net"
 	"net/netip"
 	"slices"
 	"strings"
-	"syscall"
-	"time"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
-	"golang.org/x/sys/unix"
 )
 
-// A LAN and a provider's link that has no default route can have the same settings. They differ in who is
-// whose router. A link is served once a host in one of its subnets has sent a packet through this machine.
-// Counters in the firewall note that, so it outlasts a crash, and is forgotten when the link is no longer a downlink.
+// A LAN and a provider's link that has no default route can have the same settings. They differ in who is whose
+// router. A subnet is served, and its link too, once a host there has sent a packet through this machine, or the
+// machine has advertised it. Counters in the firewall note that for each subnet. So it outlasts a crash, goes with
+// the subnet, and says nothing of one that the link gets later, when it may lead to a provider.
 const servedChain = "served"
-
-const echoRequest, echoReply = 128, 129 // of ICMPv6
 
 func (l layout) servedChain() chain {
 	var rules []rule
+	note := func(key, link string, from netip.Prefix, out string) {
+		soFar := &expr.Counter{}
+		if l.served[key] {
+			soFar.Packets = 1
+		}
+		rules = append(rules, rule{key, slices.Concat(comesBy(link), leavesBy(out), comesFrom(from), []expr.Any{soFar})})
+	}
+	// A link loses its IPv6 subnets while it is down. They stay near for a while, and so stay served.
+	mayReturn := slices.DeleteFunc(slices.Clone(l.near), func(p netip.Prefix) bool { return p.Addr().Is4() || isPrivate(p) })
 	for _, name := range l.downlinks {
 		for _, subnet := range l.subnets[name] {
-			key, soFar := servedKey(name, subnet), &expr.Counter{}
-			if l.served[key] {
-				soFar.Packets = 1
+			note(servedKey(name, subnet), name, subnet, Device)
+		}
+		for _, subnet := range mayReturn {
+			if key := servedKey(name, subnet); l.served[key] && !slices.Contains(l.subnets[name], subnet) {
+				note(key, name, subnet, Device)
 			}
-			rules = append(rules, rule{key, slices.Concat(comesBy(name), leavesBy(Device), comesFrom(subnet), []expr.Any{soFar})})
 		}
 	}
-	rules = append(rules, drop("answers to a roll call", leavesBy(Device), isProtocol(unix.IPPROTO_ICMPV6), transport(0, echoReply)))
+	for _, lan := range l.possibleLANs {
+		for _, uplink := range l.uplinks {
+			note(lan.key(), lan.link, lan.own.Masked(), uplink)
+		}
+		// A modem may use the machine as its router, so a subnet that may have been announced takes no other subnet's hosts.
+		for _, subnet := range l.subnets[lan.link] {
+			if lan.fixed && subnet != lan.own.Masked() {
+				note(lan.key(), lan.link, subnet, Device)
+			}
+		}
+	}
 	return filter(servedChain, nftables.ChainHookForward, nftables.ChainPolicyAccept, rules).at(offeredPriority - 2)
 }
+
+// A possibleLAN is a public IPv6 subnet that will be the guests' once it is served.
+type possibleLAN struct {
+	link  string
+	own   netip.Prefix // the machine's address, with the subnet's length
+	fixed bool
+}
+
+func (p possibleLAN) key() string { return servedKey(p.link, p.own) }
 
 func servedKey(link string, subnet netip.Prefix) string {
 	return fmt.Sprint(link, " ", subnet.Masked())
@@ -47,71 +67,14 @@ func servedKey(link string, subnet netip.Prefix) string {
 // servedLinks has their names, and the servedKey of each subnet that has made one so.
 func servedLinks() map[string]bool {
 	served := map[string]bool{}
-	for _, table := range []*nftables.Table{firewall, held} {
-		for comment, packets := range counted(table, servedChain) {
-			if name, _, _ := strings.Cut(comment, " "); packets > 0 {
-				served[name], served[comment] = true, true
+	for _, chain := range []string{advertisedChain, servedChain} { // a mend moves a note from the first to the second
+		for _, table := range []*nftables.Table{firewall, held} {
+			for comment, packets := range counted(table, chain) {
+				if name, _, _ := strings.Cut(comment, " "); packets > 0 {
+					served[name], served[comment] = true, true
+				}
 			}
 		}
 	}
 	return served
-}
-
-// advertisements reports whether the machine has advertised itself as a router on a link, and whether it has heard one do so.
-func advertisements(link string) (sent, heard bool) {
-	fields := strings.Fields(setting("/proc/thread-self/net/dev_snmp6/" + link))
-	isCounted := func(name string) bool {
-		i := slices.Index(fields, name)
-		return i >= 0 && fields[i+1] != "0"
-	}
-	return isCounted("Icmp6OutRouterAdvertisements"), isCounted("Icmp6InRouterAdvertisements")
-}
-
-// The first calls on a link come quickly. The rest are for a host that starts later.
-const quickCalls, rollCallPause, longPause = 5, time.Second, 10 * time.Second
-
-// rollCalls make the hosts of a quiet LAN show that it is served.
-type rollCalls struct {
-	made      map[string]int // on each link
-	latest    time.Time
-	wasUplink map[string]bool
-}
-
-// due returns the links to call now. It spares a link that is likely to be a provider's.
-func (r *rollCalls) due(l layout) (links []string) {
-	if r.made == nil {
-		r.made, r.wasUplink = map[string]int{}, map[string]bool{}
-	}
-	for _, name := range l.uplinks {
-		r.wasUplink[name] = true
-	}
-	maps.DeleteFunc(r.made, func(name string, _ int) bool { return !l.likeLANs[name] })
-	if !l.routes.anySurelyLeadsOut() || time.Since(r.latest) < rollCallPause {
-		return nil
-	}
-	allAreDue := time.Since(r.latest) >= longPause
-	for name := range l.likeLANs {
-		if !r.wasUplink[name] && (allAreDue || r.made[name] < quickCalls) {
-			r.made[name]++
-			r.latest, links = time.Now(), append(links, name)
-		}
-	}
-	return links
-}
-
-// callRoll pings all hosts on a link from a random address for documentation. Each answers from its public address, by its router.
-func callRoll(link string) error {
-	from := net.ParseIP("2001:db8::")
-	_, _ = rand.Read(from[4:])
-	config := net.ListenConfig{Control: func(network, address string, socket syscall.RawConn) (err error) {
-		outer := socket.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.SOL_IPV6, unix.IPV6_FREEBIND, 1) })
-		return errors.Join(outer, err, Exempt(network, address, socket))
-	}}
-	c, err := config.ListenPacket(context.Background(), fmt.Sprint("ip6:", unix.IPPROTO_ICMPV6), from.String())
-	if err != nil {
-		return err
-	}
-	defer c.Close()
-	_, err = c.WriteTo([]byte{echoRequest, 7: 1}, &net.IPAddr{IP: net.IPv6linklocalallnodes, Zone: link})
-	return err
 }
