@@ -17,5 +17,4 @@
 | A CDN was blocked as an outage began. Sessions expired, though four plain relays worked (`blocked-cdn-takes-last-call`). | The last call prefers relays that the client has not used, and those were the CDN's. | Where there are plain relays, a CDN has only the first slot over TCP. | If only the CDN works, the outage must end by that slot. | `TestACDNDoesNotTakeTheWholeLastCall` |
 | Only TCP passed, at 10% loss, and only the second uplink came back. 5 of 40 sessions expired (`second-uplink-gets-one-syn`). | The first uplink had three SYNs, and the second one. | Each has two, unless the link is too slow for single shots. | The first uplink has one SYN fewer. Both of an uplink's can still be lost. | `TestEachOfTwoUplinksHasTwoLastTriesOfTheLikelierTransport` |
 
-**Still open.** A parked flow can leave the call a single slot over TCP. If both the CDN and UDP are blocked during the outage, that slot is wasted, and 6 of 6 such sessions expired.
-To give it to a plain relay would lose the sessions for which only the CDN works, and that takes one new block, not two. `TestALastCallGetsPastABlockedCDNWithoutUDP` is expected to fail.
+A parked flow could still leave the call [a single slot over TCP](a-last-call-with-one-slot-over-tcp.md).

@@ -123,6 +123,14 @@ func (s *Stage) NarrowTrunks(addr netip.AddrPort, size int) {
 	s.w.relayAt(addr).widest = size
 }
 
+// BehindCDN has a relay take only tls. The client learns of that from its link, at its next start.
+func (s *Stage) BehindCDN(addr netip.AddrPort) {
+	r := s.w.relayAt(addr)
+	r.TLSOnly, r.Revision = true, r.Revision+1
+	s.w.signRelays()
+	s.Invite.Relays[slices.IndexFunc(s.Invite.Relays, func(r fleet.Relay) bool { return r.Addr == addr })] = r.Relay
+}
+
 // MoveRelay gives a relay a new address, and returns it.
 func (s *Stage) MoveRelay(addr netip.AddrPort) netip.AddrPort {
 	r := s.w.relayAt(addr)

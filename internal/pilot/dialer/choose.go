@@ -206,7 +206,9 @@ func (s *Situation) redial(w *want, free *fleet.Relay) *pool.Carrier {
 		if !better && w.Mode == Outage {
 			ignored, tls := s.History.demerits(s.Now, free), c.Kind.Ordered()
 			better = tls && turn && demerits(c) == 0 || (tls || ignored > 2 || s.History.attempts > dial.Limit) && demerits(c) < ignored
-			better = better || s.poorLastHope(w, free) && !c.Relay.TLSOnly
+			if poor := s.poorLastHope(w, free); poor != s.poorLastHope(w, &c.Relay) {
+				better = poor
+			}
 		}
 		return w.urgent && better && (c.State == pool.Failed || c.Unfit != "") && len(s.routes(c.Relay.Addr)) > 0 && s.Pool.Twin(c) == nil
 	}

@@ -136,6 +136,7 @@ type want struct {
 	urgent    bool          // any relay will do
 	blocked   bool          // the relays in use may be
 	lastCall  bool          // the session is about to expire
+	cdn       bool          // as in its slot of the last call
 	relay     *fleet.Relay  // if no other will do
 	prospect  prospect      // the disguise, unless the kind has been changed since
 }

@@ -26,6 +26,7 @@ type slot struct {
 	patience  time.Duration
 	uplink    int  // how many past the last that worked
 	mirror    bool // it asks for addresses
+	cdn       bool // in a mixed network, it is for the relays behind a CDN and not for the plain ones
 }
 
 func udp(before, patience time.Duration) slot {
@@ -38,6 +39,11 @@ func tcp(before, patience time.Duration) slot {
 
 func (s slot) by(uplink int) slot {
 	s.uplink = uplink
+	return s
+}
+
+func (s slot) toCDN() slot {
+	s.cdn = true
 	return s
 }
 
@@ -62,27 +68,36 @@ func (s slot) later(d time.Duration) slot {
 type forecast struct {
 	likeliest carrier.Transport
 	lossy     bool
+	mixed     bool // some relays that may work are behind a CDN, and some are not
 }
 
 // lastCalls has the slots for each forecast, the most valuable first. Every system repeats a SYN
 // after one second and after three, so with no loss the long dial starts three seconds before the
 // SYN that matters. At heavy loss it needs more SYNs, and several seconds for its handshake.
 var lastCalls = map[forecast][]slot{
-	{carrier.UDP, false}: {udp(2050*ms, singleShot), tcp(4250*ms, 1150*ms), udp(5650*ms, singleShot), tcp(9150*ms, shortDial)},
-	{carrier.UDP, true}:  {udp(2200*ms, singleShot), tcp(10300*ms, 7050*ms), udp(1100*ms, singleShot), udp(11650*ms, singleShot), tcp(5300*ms, 2050*ms)},
-	{carrier.TCP, false}: {tcp(7300*ms, 4050*ms), udp(2200*ms, singleShot), udp(8650*ms, singleShot), tcp(1000*ms, singleShot)},
-	{carrier.TCP, true}:  {tcp(9300*ms, 7300*ms), udp(950*ms, singleShot).by(1), tcp(13000*ms, shortDial).by(1), tcp(4900*ms, shortDial)},
+	{likeliest: carrier.UDP}:              {udp(2050*ms, singleShot), tcp(4250*ms, 1150*ms).toCDN(), udp(5650*ms, singleShot), tcp(9150*ms, shortDial)},
+	{likeliest: carrier.UDP, lossy: true}: {udp(2200*ms, singleShot), tcp(10300*ms, 7050*ms), udp(1100*ms, singleShot), udp(11650*ms, singleShot), tcp(5300*ms, 2050*ms)},
+	{likeliest: carrier.TCP}:              {tcp(7300*ms, 4050*ms).toCDN(), udp(2200*ms, singleShot), udp(8650*ms, singleShot), tcp(1000*ms, singleShot)},
+	{likeliest: carrier.TCP, lossy: true}: {tcp(9300*ms, 7300*ms), udp(950*ms, singleShot).by(1), tcp(13000*ms, shortDial).by(1).toCDN(), tcp(4900*ms, shortDial)},
 }
 
 // sharedCalls are for several uplinks, by the likelier transport. Either uplink may be the one
 // that comes back, so each has a try of each transport after the five minutes.
 var sharedCalls = map[carrier.Transport][]slot{
 	carrier.UDP: {udp(2000*ms, singleShot), udp(900*ms, singleShot).by(1), tcp(4250*ms, singleShot), tcp(3125*ms, singleShot).by(1), udp(5650*ms, singleShot).by(1), udp(7000*ms, singleShot).by(2)},
-	carrier.TCP: {tcp(4250*ms, singleShot), tcp(3125*ms, singleShot).by(1), udp(2000*ms, singleShot).by(1), udp(900*ms, singleShot), tcp(7000*ms, singleShot).by(1), tcp(8200*ms, singleShot).by(2)},
+	carrier.TCP: {tcp(4250*ms, singleShot).toCDN(), tcp(3125*ms, singleShot).by(1), udp(2000*ms, singleShot).by(1), udp(900*ms, singleShot), tcp(7000*ms, singleShot).by(1).toCDN(), tcp(8200*ms, singleShot).by(2)},
 }
 
 // slowSharedCall has one long dial for the two earliest shots, which a slow uplink could not answer in time.
 var slowSharedCall = slices.Concat(sharedCalls[carrier.TCP][:4], []slot{tcp(9150*ms, shortDial).by(2)})
+
+// A censor blocks a CDN's relays together, or all the others. So in a mixed network each sort has a try
+// over TCP, also where UDP is likelier. The CDN's handshake is the longer one.
+var (
+	mixedCall       = []slot{udp(2000*ms, singleShot), tcp(4250*ms, singleShot).toCDN(), tcp(3125*ms, singleShot), udp(5650*ms, singleShot), tcp(9150*ms, shortDial)}
+	lossyMixedCall  = []slot{udp(2200*ms, singleShot), tcp(10300*ms, 7050*ms).toCDN(), tcp(14000*ms, shortDial)}
+	sharedMixedCall = []slot{udp(2000*ms, singleShot), udp(900*ms, singleShot).by(1), tcp(4250*ms, singleShot).toCDN(), tcp(3125*ms, singleShot).by(1), tcp(5400*ms, singleShot).by(1).toCDN(), tcp(6550*ms, singleShot)}
+)
 
 // mirrorCalls are for a client whose addresses may have moved, and whose link may still be down.
 // The mirror has the first try after the five minutes, and the dials behind it go where it says.
@@ -108,29 +123,52 @@ func (s *Situation) forecast() forecast {
 		return h.call
 	}
 	if kind.Ordered() { // it resends unseen, so loss shows only as delay
-		return forecast{kind.Transport(), h.handshake > h.rtt*time.Duration(kind.RoundTrips()+1)+dial.HelloTime}
+		return forecast{kind.Transport(), h.handshake > h.rtt*time.Duration(kind.RoundTrips()+1)+dial.HelloTime, s.mixed()}
 	}
-	return forecast{kind.Transport(), s.Pool.Lossy()}
+	return forecast{kind.Transport(), s.Pool.Lossy(), s.mixed()}
+}
+
+func (s *Situation) mixed() bool {
+	has := func(cdn bool) bool {
+		return slices.ContainsFunc(s.Directory.Relays(), func(r fleet.Relay) bool { return r.TLSOnly == cdn && s.mayWork(&r) })
+	}
+	return has(true) && has(false)
+}
+
+// mayWork reports whether a relay is not known to be blocked.
+func (s *Situation) mayWork(r *fleet.Relay) bool { return s.wear(r, s.likeliestKind()) <= costBlocked }
+
+// callNeedsEveryPlace reports whether a parked flow would leave one sort of relay no try over TCP.
+func (s *Situation) callNeedsEveryPlace() bool {
+	return s.mixed() && (len(s.mostRoutes()) > 1 || s.Pool.Lossy() || s.tooSlowForOneSYN())
 }
 
 func (s *Situation) slots() []slot {
-	switch f := s.forecast(); {
+	f := s.forecast()
+	mixedUDP := f.mixed && f.likeliest == carrier.UDP
+	switch {
 	case f.likeliest == carrier.TCP && f.lossy: // no single shot would be in time
 	case s.mayHaveMoved() && !s.mirrorAnswers():
 		return mirrorCalls[f.likeliest]
 	case len(s.mostRoutes()) > 1 && f.likeliest == carrier.TCP && s.tooSlowForOneSYN():
 		return slowSharedCall
+	case len(s.mostRoutes()) > 1 && mixedUDP:
+		return sharedMixedCall
 	case len(s.mostRoutes()) > 1:
 		return sharedCalls[f.likeliest]
+	case mixedUDP && f.lossy:
+		return lossyMixedCall
+	case mixedUDP && !s.tooSlowForOneSYN():
+		return mixedCall
 	}
-	return lastCalls[s.forecast()]
+	return lastCalls[forecast{likeliest: f.likeliest, lossy: f.lossy}]
 }
 
 // mayHaveMoved reports whether all the addresses that may work are cells', and a mirror would name their successors.
 // The accounts service cannot tell an outage from a burn, and may replace the address of a silent cell.
 func (s *Situation) mayHaveMoved() bool {
 	cell := func(r fleet.Relay) bool { return s.Directory.Advice(r.Addr, carrier.QUIC).Cell }
-	stays := func(r fleet.Relay) bool { return !cell(r) && s.wear(&r, s.likeliestKind()) <= costBlocked }
+	stays := func(r fleet.Relay) bool { return !cell(r) && s.mayWork(&r) }
 	return s.Mirror && slices.ContainsFunc(s.Directory.Relays(), cell) && !slices.ContainsFunc(s.Directory.Relays(), stays)
 }
 
@@ -170,7 +208,7 @@ func (s *Situation) aimAtDeadline(w *want, budget dial.Gate) {
 		w.lastCall, w.call, w.blocked, w.spread, w.reserve = true, s.forecast(), true, 0, 0
 		if w.notBefore = s.Deadline + 1; ok {
 			w.notBefore, w.Dial.Kind, w.Dial.Patience = s.aim()-next.before, s.kindOver(next.transport), next.patience
-			if w.uplink = s.uplinkAfter(next.uplink); next.mirror {
+			if w.uplink, w.cdn = s.uplinkAfter(next.uplink), next.cdn; next.mirror {
 				w.fetchRelays(next.patience)
 			}
 		}
@@ -180,13 +218,12 @@ func (s *Situation) aimAtDeadline(w *want, budget dial.Gate) {
 // callGoesOn reports whether a last call still has use for its slot over UDP, though it has brought
 // a carrier. At heavy loss, the join on a new TCP connection can take more time than is left.
 func (s *Situation) callGoesOn() bool {
-	return s.History.call == forecast{carrier.UDP, true} && s.Now < s.Deadline
+	return s.History.call.likeliest == carrier.UDP && s.History.call.lossy && s.Now < s.Deadline
 }
 
-// poorLastHope reports whether a last dial should rather go to a relay that is not behind a CDN, if there is one.
-// A CDN's relays take no UDP and are blocked together, so they have only the first slot over TCP.
+// poorLastHope reports whether a last dial should rather go to a relay of the other sort. A CDN's take no UDP.
 func (s *Situation) poorLastHope(w *want, r *fleet.Relay) bool {
-	return w.lastCall && r.TLSOnly && (listens(w.Dial.Kind) || s.History.lastOf[w.Dial.Kind] >= s.callBegins()-dial.Gap)
+	return w.lastCall && (r.TLSOnly && listens(w.Dial.Kind) || r.TLSOnly != w.cdn && s.forecast().mixed)
 }
 
 // kindOver returns the likeliest kind over a transport.

@@ -40,7 +40,7 @@ func TestALastCallsTLSCarrierIsFollowedByAQUICDialUntilTheSessionResumes(t *test
 		c := &pool.Carrier{State: pool.Joining, Answered: true}
 		c.Relay.Addr, c.Kind = relay(0), carrier.TLS
 		s.Pool.Carriers, s.Deadline = append(s.Pool.Carriers, c), deadline
-		s.History.answered[carrier.TLS], s.History.call = true, forecast{carrier.UDP, true}
+		s.History.answered[carrier.TLS], s.History.call = true, forecast{likeliest: carrier.UDP, lossy: true}
 		if w, wanted := s.spare(); !wanted || w.Dial.Kind != want {
 			t.Errorf("with a deadline at %v it chose %v", deadline, w.Dial.Kind)
 		}

@@ -139,15 +139,21 @@ func TestACDNDoesNotTakeTheWholeLastCall(t *testing.T) {
 	}
 }
 
-func TestALastCallGetsPastABlockedCDNWithoutUDP(t *testing.T) {
-	testkit.KnownIssue(t, `goes to the CDN`, "a session can expire if both UDP and a CDN are blocked during its outage, though plain relays take tls")
-	s := newSituation(1, ways.Advice{}, ways.Advice{})
-	relays := s.Directory.Relays()
-	relays[0].TLSOnly = true
-	s.History.Judged(0, s.Pool, &pool.Carrier{Dial: pool.Dial{Relay: relays[1]}, State: pool.Active}, dial.Proven)
-	s.Deadline, s.Now = 5*time.Minute, 5*time.Minute-4*time.Second
-	w := want{Plan: Plan{Mode: Outage, Dial: pool.Dial{Kind: carrier.TLS}}, urgent: true, blocked: true, lastCall: true}
-	if s.choose(&w); w.Dial.Relay.TLSOnly {
-		t.Error("the only slot over TCP goes to the CDN")
+func TestEachUplinkHasALastTryOfEachSortOfRelay(t *testing.T) {
+	for _, kind := range []carrier.Kind{carrier.QUIC, carrier.TLS} {
+		s := newSituation(1, ways.Advice{}, ways.Advice{})
+		s.Directory.Relays()[0].TLSOnly = true
+		s.Routes = map[netip.Addr][]dial.Route{relay(0).Addr(): {{}, {Device: "second"}}}
+		s.History.call, s.History.last = forecast{likeliest: kind.Transport(), mixed: s.mixed()}, s.Now
+		s.Deadline = s.Now + dial.Window + 10*time.Second
+		tries, places := map[slot]bool{}, 0
+		for _, c := range s.slots() {
+			if places += c.places(); c.transport == carrier.TCP && places <= dial.Limit {
+				tries[slot{uplink: c.uplink % 2, cdn: c.cdn}] = true
+			}
+		}
+		if len(tries) != 4 || !s.Censored() {
+			t.Errorf("after %v, the tries over TCP are %v; a parked flow gives up its places: %t", kind, tries, s.Censored())
+		}
 	}
 }
