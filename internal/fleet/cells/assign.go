@@ -47,12 +47,13 @@ type waiting struct {
 // A round is one call of Assign.
 type round struct {
 	*Table
-	now    Time
-	prior  float64
-	queues [needs][]waiting // each has the lowest hazard first
-	adrift []Account        // those that need a lifeline, the lowest hazard first
-	free   []Address
-	loads  []load // of the cells that have members
+	now     Time
+	prior   float64
+	queues  [needs][]waiting // each has the lowest hazard first
+	adrift  []Account        // those that need a lifeline, the lowest hazard first
+	free    []Address
+	exposed []Address // they would be free, but a revoked account knows them
+	loads   []load    // of the cells that have members
 }
 
 // Supply is how many more addresses could be had now.
@@ -60,7 +61,7 @@ type Supply struct {
 	// Urgent bounds them all, and Spare those for accounts that already have one.
 	Urgent, Spare int
 
-	// The rest are for lifelines. Budget is what Spare would be if relays had room, and Room is all that they have or are about to.
+	// The rest are for replacing addresses. Budget is what Spare would be if relays had room, and Room is all that they have or are about to.
 	Budget, Room int
 	// Replaces reports whether closing an address of a relay would add to that.
 	Replaces func(relay uint16) bool
@@ -85,6 +86,10 @@ func (t *Table) Assign(now Time, supply Supply) (wanted int) {
 		case r.fill(n, size):
 		case wanted < supply.Urgent && (n < redundant || wanted < supply.Spare && len(r.free) == 0):
 			wanted, r.queues[n] = wanted+1, r.queues[n][size:]
+		case n < redundant && r.makeRoom(&r.exposed, wanted, supply):
+			wanted, r.queues[n] = wanted+1, r.queues[n][size:]
+		case n < redundant && len(r.exposed) > 0: // one that cannot be replaced is better than none
+			r.free, r.exposed = append(r.free, r.exposed[0]), r.exposed[1:]
 		case len(r.free) > 0 || !r.merge(horizon*worth[n]*float64(size)/float64(1+2*r.queues[n][0].hazard)):
 			if r.squeeze(n, supply); len(r.open()) == 1 { // so no merge will ever free one
 				for _, w := range r.queues[n] {
@@ -131,15 +136,19 @@ func (r *round) survey() {
 			r.queues[n] = append(r.queues[n], grade...)
 		}
 	}
+	known := r.knownToRevoked()
 	for _, addr := range r.open() {
 		c := &r.state.Cells[addr]
 		l := load{addr: addr, onTrial: c.Reached < c.Given+r.config.Probation/4}
 		for _, a := range r.Members(addr) {
 			l.size, l.mass, l.class = l.size+1, l.mass+float64(hazards[a]), max(l.class, r.state.Accounts[a].Class)
 		}
-		if l.size == 0 {
+		switch {
+		case l.size == 0 && known[addr]:
+			r.exposed = append(r.exposed, addr)
+		case l.size == 0:
 			r.free = append(r.free, addr)
-		} else if !r.Private(r.now, addr) {
+		case !r.Private(r.now, addr):
 			r.loads = append(r.loads, l)
 		}
 	}
@@ -210,6 +219,19 @@ func (r *round) fill(n need, size int) bool {
 		}
 	}
 	return false
+}
+
+// makeRoom closes one of some addresses that have no members, if another can be bought in its place, and reports whether it did.
+func (r *round) makeRoom(unused *[]Address, wanted int, supply Supply) bool {
+	if wanted >= supply.Budget {
+		return false
+	}
+	i := slices.IndexFunc(*unused, func(addr Address) bool { return supply.Replaces(r.state.Cells[addr].Relay) })
+	if i >= 0 {
+		r.Drop((*unused)[i])
+		*unused = slices.Delete(*unused, i, i+1)
+	}
+	return i >= 0
 }
 
 // SupplyOf returns the Supply when so much is left of a daily budget, and relays have room for so many more

@@ -122,9 +122,7 @@ func (r *round) rescue(wanted int, supply Supply) (buys bool) {
 		return false
 	}
 	for {
-		if i := slices.IndexFunc(r.free, func(addr Address) bool { return supply.Replaces(r.state.Cells[addr].Relay) }); i >= 0 {
-			r.Drop(r.free[i])
-			r.free = slices.Delete(r.free, i, i+1)
+		if r.makeRoom(&r.exposed, wanted, supply) || r.makeRoom(&r.free, wanted, supply) {
 			return true
 		}
 		if len(r.free) > len(r.adrift) || !r.merge(lifelineCost) {

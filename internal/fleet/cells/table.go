@@ -60,6 +60,8 @@ type State struct {
 	Accounts   []Standing
 	Cells      []Cell // by Address
 	Experience Experience
+	// Revoked has the addresses that each revoked account held, while any of them is open.
+	Revoked map[Account][MaxLanes]Address
 }
 
 // A Class is how long an account has been known. No account joins the cell of an older class, so enrolling gains a censor nothing against older accounts.
@@ -130,6 +132,9 @@ func New(config Config, state State, random rand.Source) *Table {
 	if state.Cells == nil {
 		state.Cells = make([]Cell, 1)
 	}
+	if state.Revoked == nil {
+		state.Revoked = map[Account][MaxLanes]Address{}
+	}
 	for addr := range state.Cells {
 		state.Cells[addr].members = nil
 	}
@@ -152,6 +157,7 @@ func (t *Table) Enrol(class Class) Account {
 
 // SetOut takes an account out of service, or puts it back with the record that it had.
 func (t *Table) SetOut(a Account, out bool) {
+	delete(t.state.Revoked, a)
 	s := &t.state.Accounts[a]
 	for s.Out = out; out && s.In[0] != 0; {
 		t.withdraw(a, s.In[0])

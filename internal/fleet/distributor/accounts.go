@@ -37,7 +37,7 @@ func (p *presence) missing(now Time) bool { return p.silent && now < p.heard+mis
 
 // setAccounts takes all that are in service. Those of the very first call are no newcomers.
 // It leaves alone any that was enrolled while they were being read, when there were so many.
-func (c *core) setAccounts(accounts []fleet.Account, enrolled int) {
+func (c *core) setAccounts(now Time, accounts []fleet.Account, enrolled int) {
 	class, inService := cells.Newcomer, make([]bool, len(c.IDs))
 	if len(c.IDs) == 0 {
 		class = cells.Senior
@@ -51,10 +51,15 @@ func (c *core) setAccounts(accounts []fleet.Account, enrolled int) {
 		c.enrol(account, class)
 	}
 	for a, in := range inService[:enrolled] {
-		if c.table.State().Accounts[a].Out == in {
+		switch {
+		case c.table.State().Accounts[a].Out != in:
+			continue
+		case in || c.accounts[a].Expired(time.Unix(0, int64(now))):
 			c.table.SetOut(cells.Account(a), !in)
-			c.waiting = true
+		default:
+			c.table.Revoke(cells.Account(a))
 		}
+		c.waiting = true
 	}
 }
 

@@ -125,7 +125,7 @@ func (c *core) step(now Time) {
 		c.order(now, max(c.table.Assign(now, supply), len(c.swaps.cells))-coming)
 		for _, a := range c.sorted() {
 			if a.Number != 0 && !c.table.State().Cells[a.Number].Open {
-				c.lose(now, a, "to make room for a lifeline")
+				c.lose(now, a, "to make room for another")
 			}
 		}
 	}

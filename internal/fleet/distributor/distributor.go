@@ -159,8 +159,8 @@ func (d *Distributor) readAccounts() {
 			d.expiry = a.Expires
 		}
 	}
-	d.with(func(c *core, _ Time) {
-		c.setAccounts(accounts, enrolled)
+	d.with(func(c *core, now Time) {
+		c.setAccounts(now, accounts, enrolled)
 		d.version = version
 	})
 }

@@ -43,7 +43,7 @@ func mirrored(t testing.TB, accounts, relays int) func(burned, added int) int {
 	for i := range all {
 		all[i].ID = fleet.AccountID(i)
 	}
-	d.core.setAccounts(all, 0)
+	d.core.setAccounts(0, all, 0)
 	for a := 0; a < accounts; a += onlineOneIn {
 		d.core.present[cells.Account(a)] = new(presence)
 	}

@@ -3,6 +3,7 @@ package distributor
 import (
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/fleet"
@@ -13,11 +14,11 @@ func TestTheFileOfAnAccountThatIsRevokedDuringAStopIsEmptied(t *testing.T) {
 	config, dir := Config{MirrorDir: "m", Cells: cells.Defaults}, t.TempDir()
 	ada := fleet.Account{ID: 7, Link: fleet.Link{1}}
 	c := newCore(config, state{}, rand.NewPCG(1, 1))
-	c.setAccounts([]fleet.Account{ada}, 0)
+	c.setAccounts(0, []fleet.Account{ada}, 0)
 	testkit.Check(t, c.snapshot().save(dir))
 
 	c = newCore(config, testkit.Must(loadState(dir)), rand.NewPCG(1, 1))
-	c.setAccounts(nil, len(c.IDs))
+	c.setAccounts(0, nil, len(c.IDs))
 	fileOf := func(a fleet.Account) string { return fleet.MirrorKeyOf([32]byte{7}, a).Path() }
 	var emptied string
 	for account, out := range (files{&Distributor{core: c}}).Accounts() {
@@ -27,5 +28,45 @@ func TestTheFileOfAnAccountThatIsRevokedDuringAStopIsEmptied(t *testing.T) {
 	}
 	if emptied != fileOf(ada) {
 		t.Errorf("the writer is told to empty %q, but the account's file is %q", emptied, fileOf(ada))
+	}
+}
+
+// replaceAccount ends the only account of a full network, and returns its address and a newcomer's.
+func replaceAccount(t *testing.T, prepare func(*world)) (old, next fleet.CellAddress) {
+	w := newWorldOf(t, 1, size{0, 1, 1})
+	w.enrolInTurn(1)
+	old = w.users[0].list.Addresses[0]
+	prepare(w)
+	w.users = nil
+	w.introduce()
+	w.run(time.Minute)
+	w.restart(w.core.snapshot())
+	w.run(time.Minute)
+	if w.core.Addresses[old.Addr] == nil {
+		t.Error("the address was closed before its place was needed")
+	}
+	w.users = []*user{{id: 9, heard: w.now}}
+	w.introduce()
+	if w.run(2 * time.Minute); w.unserved() > 0 {
+		t.Fatal("the newcomer has no address")
+	}
+	return old, w.users[0].list.Addresses[0]
+}
+
+func TestANewcomerIsNotGivenARevokedAccountsAddress(t *testing.T) {
+	for _, slots := range []int{1, 4} {
+		if old, next := replaceAccount(t, func(w *world) { w.relays[0].slots = slots }); old.Addr == next.Addr {
+			t.Errorf("with room for %d, both were given %v", slots, old.Addr)
+		}
+	}
+}
+
+func TestARevokedAccountsAddressIsBetterThanNone(t *testing.T) {
+	replaceAccount(t, func(w *world) { w.relays[0].next = 255 }) // it has no more spares
+}
+
+func TestAnExpiryCostsNoAddress(t *testing.T) {
+	if old, next := replaceAccount(t, func(w *world) { w.core.accounts[0].Expires = time.Unix(0, int64(w.now)) }); old.Addr != next.Addr {
+		t.Errorf("%v was opened in place of %v", next.Addr, old.Addr)
 	}
 }

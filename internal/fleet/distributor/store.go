@@ -27,7 +27,7 @@ const (
 func (c *core) snapshot() state {
 	table := c.table.State()
 	s := state{IDs: slices.Clone(c.IDs), Addresses: maps.Clone(c.Addresses), Lost: maps.Clone(c.Lost), Lapsed: maps.Clone(c.Lapsed), Stamp: c.Stamp, Roll: c.roll()}
-	s.Table = cells.State{Accounts: slices.Clone(table.Accounts), Cells: slices.Clone(table.Cells), Experience: table.Experience}
+	s.Table = cells.State{Accounts: slices.Clone(table.Accounts), Cells: slices.Clone(table.Cells), Experience: table.Experience, Revoked: maps.Clone(table.Revoked)}
 	for addr, a := range s.Addresses {
 		s.Addresses[addr] = &address{Entry: a.Entry, Number: a.Number, Turn: a.Turn}
 	}

@@ -100,7 +100,7 @@ func (w *world) introduce() {
 	for _, u := range w.users {
 		accounts = append(accounts, fleet.Account{ID: u.id})
 	}
-	w.core.setAccounts(accounts, len(w.core.IDs))
+	w.core.setAccounts(w.now, accounts, len(w.core.IDs))
 	nodes := []*fleet.Record{{Exit: &fleet.Exit{ID: 1}}}
 	for _, r := range w.relays {
 		nodes = append(nodes, &fleet.Record{Relay: &fleet.Relay{ID: r.id}})
