@@ -63,7 +63,7 @@ func (r *referee) found() []string {
 	return slices.Clone(r.breaches)
 }
 
-// watchLag measures how late the worker's timers fire, until the clients leave.
+// watchLag measures how late the worker's timers fire and its middlebox works, until the clients leave.
 func (w *worker) watchLag(ctx context.Context) {
 	const every = 50 * time.Millisecond
 	var shed int64
@@ -71,6 +71,10 @@ func (w *worker) watchLag(ctx context.Context) {
 		bin, more, lag := entry(w.result.Bins, int(due/sampleEvery)), w.wire.Shed()-shed, load.Wait(w.clock.now()-due)
 		if bin.Lag.record(lag); lag > worstLag {
 			w.referee.breach(due, "a timer was %v late", lag)
+		}
+		// The middlebox can fall much further behind than a timer, since its work piles up.
+		if late := load.Wait(w.wire.Late()); late > worstLag {
+			w.referee.breach(due, "the middlebox held a datagram up for %v", late)
 		}
 		if bin.Shed, shed = bin.Shed+more, shed+more; more > 0 {
 			w.referee.breach(due, "the middlebox shed %d datagrams", more)

@@ -2,13 +2,17 @@ package swarm
 
 import (
 	"context"
+	"net"
 	"net/netip"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/lab/load"
+	"larchway.example/larchway/internal/lab/middlebox"
+	"larchway.example/larchway/internal/lab/middlebox/sockbox"
 )
 
 func TestOnlyAStrictRunIsStoppedAndOnlyBeforeItsBaseline(t *testing.T) {
@@ -51,6 +55,31 @@ func TestASummarySaysWhetherTheRunIsValid(t *testing.T) {
 			t.Errorf("got %q and %v, want %q", &out, s.Err(), want)
 		}
 	}
+}
+
+func TestARunIsInvalidIfItsMiddleboxAloneFallsBehind(t *testing.T) {
+	needLinux(t)
+	p := newPlan(Defaults())
+	p.Length = time.Hour
+	box := middlebox.Start(middlebox.Config{Policy: testkit.Must(middlebox.Parse("open")), Log: func(e middlebox.Event) {
+		if e.Record().Flow != nil {
+			time.Sleep(2 * time.Duration(worstLag)) // the flow's first datagram waits for this
+		}
+	}})
+	t.Cleanup(box.Close)
+	w := &worker{plan: p, clock: clock{time.Now()}, wire: sockbox.New(box, sockbox.Shard{}), result: newResult(), referee: &referee{plan: p}}
+	t.Cleanup(func() { w.wire.Close() })
+	here := p.ClientHosts[0]
+	route := sockbox.Route{Public: netip.AddrPortFrom(here, 4440), Real: netip.AddrPortFrom(here, 4450), From: here}
+	testkit.Check(t, w.wire.Add(route))
+	go w.watchLag(t.Context())
+
+	client := testkit.Must(net.Dial("udp", route.Public.String()))
+	defer client.Close()
+	testkit.Must(client.Write([]byte("hello")))
+	testkit.Eventually(t, "the referee blames the middlebox", func() bool {
+		return slices.ContainsFunc(w.referee.found(), func(text string) bool { return strings.Contains(text, "the middlebox held") })
+	})
 }
 
 func TestAMachineThatStopsInTheRampStopsTheOthers(t *testing.T) {

@@ -60,6 +60,18 @@ func (p *Proxy) Coarsen(tick time.Duration) error {
 // Shed returns how many datagrams were dropped for want of CPU.
 func (p *Proxy) Shed() int64 { return p.shed.Load() }
 
+// Late returns the longest that a datagram has waited for the proxy itself since the last call,
+// either to be judged or to be sent. Clients take that time for the network's.
+func (p *Proxy) Late() time.Duration { return time.Duration(p.late.Swap(0)) }
+
+// noteLate takes a step that was due at a time, and has just been done.
+func (p *Proxy) noteLate(due time.Time) {
+	late := int64(time.Since(due))
+	for worst := p.late.Load(); late > worst && !p.late.CompareAndSwap(worst, late); {
+		worst = p.late.Load()
+	}
+}
+
 // nextCourier returns the one for a new route.
 func (p *Proxy) nextCourier() (*courier, error) {
 	if p.couriers == nil {
@@ -106,6 +118,7 @@ func (c *courier) send(p *parcel) {
 		c.proxy.shed.Add(int64(len(p.datagrams)))
 	} else {
 		p.send()
+		c.proxy.noteLate(c.proxy.epoch.Add(p.due))
 	}
 	clear(p.datagrams)
 	p.bytes, p.datagrams = p.bytes[:0], p.datagrams[:0]

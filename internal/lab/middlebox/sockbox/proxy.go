@@ -89,6 +89,8 @@ type Proxy struct {
 	routes   atomic.Uint64
 	shed     atomic.Int64
 
+	late atomic.Int64 // see Late
+
 	mu  sync.Mutex
 	err error
 }

@@ -91,6 +91,7 @@ func (u *udpRoute) judge(client netip.AddrPort, dir middlebox.Dir, packet udpio.
 	p := middlebox.Packet{Flow: u.key(client), Dir: dir, Size: len(packet.Data) + middlebox.UDPOverhead, Payload: len(packet.Data), Data: packet.Data}
 	if packet.Arrived != 0 {
 		p.Arrived = time.Unix(0, packet.Arrived)
+		defer u.noteLate(p.Arrived)
 	}
 	return u.boxOf(client).Handle(p)
 }
