@@ -57,6 +57,11 @@ The accounts that it issues go on working after it has expired or been revoked.`
 		} else if _, err := os.Lstat(*out); err == nil {
 			return fmt.Errorf("%s exists already", *out)
 		}
+		if unfinished, err := a.Unfinished(revoking(*name)); err != nil {
+			return err
+		} else if unfinished { // its repeat would end the new key too
+			return fmt.Errorf(`the revocation of the last key named %q has not finished: choose another name, or first repeat it or run "larchway fleet sync"`, *name)
+		}
 		err = a.NewServiceKey(*name, expiry, *out)
 		if err == nil {
 			fmt.Fprintf(cmd.ErrOrStderr(), "Wrote %s, which expires on %s.\n", *out, expiry.UTC().Format(time.DateOnly))
@@ -100,6 +105,9 @@ func adminRevokeCommand() *cobra.Command {
 	return publishing(cmd, eachNamed(entry.Admins, accessNameFlag(cmd), (*authority.Authority).RevokeAccess))
 }
 
+// revoking returns the purpose of a key's revocation.
+func revoking(name string) string { return "revoke the key " + name }
+
 func keyRevokeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "revoke NET --name NAME",
@@ -107,13 +115,19 @@ func keyRevokeCommand() *cobra.Command {
 		Long: `Have the exits refuse a key. All that it has signed so far is signed again with the root
 key, so no customer is cut off. If the key was stolen, that includes what the thief did.`,
 	}
-	name := accessNameFlag(cmd)
-	return onFolder(cmd, func(cmd *cobra.Command) error {
+	name, at := accessNameFlag(cmd), new(authority.Attempts)
+	revoke := func(cmd *cobra.Command, a *authority.Authority) error {
+		return a.Batch(func() error {
+			_, err := a.Once(at, revoking(*name), func() error { return nil }) // even a repeat must leave no key of the name
+			return errors.Join(err, eachNamed(entry.Keys, name, (*authority.Authority).RevokeAccess)(cmd, a))
+		})
+	}
+	return attempting(at, onFolder(cmd, func(cmd *cobra.Command) error {
 		// The exits get the new signatures before they refuse the old. The last round takes in what the key signed meanwhile.
 		adopt := func(a *authority.Authority, _ entry.Table, key authority.Access) error { return a.Adopt(key) }
 		var last contact
 		note := func(_ *cobra.Command, c contact) error { last = c; return nil }
-		for _, step := range []folderWork{eachNamed(entry.Keys, name, adopt), eachNamed(entry.Keys, name, (*authority.Authority).RevokeAccess), eachNamed(entry.Keys, name, adopt)} {
+		for _, step := range []folderWork{eachNamed(entry.Keys, name, adopt), revoke, eachNamed(entry.Keys, name, adopt)} {
 			if err := changeAndPublish(cmd, note, step); err != nil {
 				return fmt.Errorf("the key may still work, so run this again: %w", err)
 			}
@@ -123,5 +137,5 @@ key, so no customer is cut off. If the key was stolen, that includes what the th
 		}
 		fmt.Fprintf(cmd.ErrOrStderr(), "Revoked the key %q.\n", *name)
 		return nil
-	})
+	}))
 }

@@ -68,6 +68,15 @@ log, and rebuilds it if it is damaged.`,
 			fmt.Fprintf(cmd.ErrOrStderr(), "The folder's log was damaged, as by a copy made while a command ran, and has been rebuilt from what could be read. "+
 				"The exits have the rest, unless they were never told. The damaged file is kept as %s.\n", kept)
 		}
-		return changeAndPublish(cmd, askNothing, func(*cobra.Command, *authority.Authority) error { return nil })
+		var at authority.Attempts
+		var unfinished int
+		err := at.End(changeAndPublish(cmd, askNothing, func(_ *cobra.Command, a *authority.Authority) (err error) {
+			unfinished, err = a.TakeOverAll(&at)
+			return err
+		}))
+		if err == nil && unfinished > 0 {
+			fmt.Fprintf(cmd.ErrOrStderr(), "This has finished %d extension(s) or revocation(s) of keys that had failed. Do not repeat them.\n", unfinished)
+		}
+		return err
 	})
 }

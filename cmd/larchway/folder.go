@@ -69,6 +69,13 @@ func onFolder(cmd *cobra.Command, run func(*cobra.Command) error) *cobra.Command
 	return cmd
 }
 
+// attempting has a complete command end its attempts as its last step.
+func attempting(at *authority.Attempts, cmd *cobra.Command) *cobra.Command {
+	run := cmd.RunE
+	cmd.RunE = func(cmd *cobra.Command, args []string) error { return at.End(run(cmd, args)) }
+	return cmd
+}
+
 // withAuthority completes a command that works in the folder NET, and asks no exit.
 func withAuthority(cmd *cobra.Command, work folderWork) *cobra.Command {
 	return onFolder(cmd, func(cmd *cobra.Command) error { return inFolder(cmd, work) })

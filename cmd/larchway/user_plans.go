@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -39,6 +40,20 @@ func (c accountCommand) changing(ask errand, change func(*authority.Authority, [
 		fmt.Fprintf(cmd.ErrOrStderr(), "Accounts changed: %d.\n", len(users))
 		return printAccounts(cmd, a, idsOf(users)...)
 	})
+}
+
+// extendOnce is extend, unless it repeats one that did not succeed and no expiry has been set outright since.
+func extendOnce(cmd *cobra.Command, a *authority.Authority, at *authority.Attempts, users []authority.User, period string) error {
+	accounts := make([]string, len(users))
+	for i, u := range users {
+		accounts[i] = fmt.Sprint(u.ID, u.ExpirySet)
+	}
+	slices.Sort(accounts)
+	isRepeat, err := a.Once(at, fmt.Sprint("extend ", period, accounts), func() error { return extend(a, users, period) })
+	if isRepeat {
+		fmt.Fprintln(cmd.ErrOrStderr(), "An earlier command made this extension and did not finish. This one finishes it, and adds no more time.")
+	}
+	return err
 }
 
 // extend adds a period to each account's expiry.

@@ -41,17 +41,3 @@ func TestASeizureForgivesNoUseAtOtherExits(t *testing.T) {
 		t.Error("it is served again")
 	}
 }
-
-func TestAnExtensionThatFailedCanBeRepeated(t *testing.T) {
-	testkit.KnownIssue(t, `it does not end after one extension`, "an extension that was killed, or reached no exit, counts twice if it is repeated")
-	d := newDesk(t)
-	d.run("node add --role exit --name e1 --addr ~1:17000")
-	d.run("node add --role relay --name r1 --addr ~2:443 --offline")
-	d.run("user add --name ada --expires 2090-01-01 --offline")
-	d.refuses("user set --name ada --extend 30d", "no exit has been told")
-	d.startExit("e1")
-	d.run("user set --name ada --extend 30d")
-	if list := d.run("user list"); !strings.Contains(list, "2090-01-31") {
-		t.Errorf("it does not end after one extension: %q", list)
-	}
-}

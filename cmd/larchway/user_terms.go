@@ -83,16 +83,17 @@ A client whose account had run out comes back by itself within about a minute.`,
 	period := cmd.Flags().String("extend", "", "add a `period` such as 30d to the present expiry, or to now if that has passed")
 	cmd.MarkFlagsOneRequired(append(termNames, "extend")...)
 	cmd.MarkFlagsMutuallyExclusive("expires", "extend")
-	return c.changing(askNothing, func(a *authority.Authority, users []authority.User) error {
+	at := new(authority.Attempts)
+	return attempting(at, c.changing(askNothing, func(a *authority.Authority, users []authority.User) error {
 		edit, err := terms()
 		if err == nil {
 			err = a.Amend(users, edit)
 		}
 		if err == nil && cmd.Flags().Changed("extend") {
-			err = extend(a, users, *period)
+			err = extendOnce(cmd, a, at, users, *period)
 		}
 		return err
-	})
+	}))
 }
 
 // accountFlags adds the flags that name existing accounts, and returns what finds them.

@@ -29,6 +29,13 @@ func (s Cells) trace(f Field) (stamp, increases uint64, rest []byte) {
 	return c.Stamp, increases, c.Value[max(n, 0):]
 }
 
+// ExpirySet returns the stamp of the expiry's latest outright setting, or zero.
+func (s Cells) ExpirySet() uint64 {
+	setting, _, _ := tracesOf(Expires)
+	c, _ := s.Get(setting)
+	return c.Stamp
+}
+
 // Setting returns the cells to write for terms that are set outright.
 func (s Cells) Setting(terms []Cell) []Cell {
 	for _, c := range terms {

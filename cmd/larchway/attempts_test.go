@@ -1,0 +1,85 @@
+package main
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/fleet/authority"
+)
+
+// newDeskWithItsExitDown has an account ada that expires on 1 January 2090.
+func newDeskWithItsExitDown(t *testing.T) *desk {
+	d := newDesk(t)
+	d.run("node add --role exit --name e1 --addr ~1:17000")
+	d.run("node add --role relay --name r1 --addr ~2:443 --offline")
+	d.run("user add --name ada --expires 2090-01-01 --offline")
+	return d
+}
+
+func TestAnExtensionThatFailedCanBeRepeated(t *testing.T) {
+	d := newDeskWithItsExitDown(t)
+	d.refuses("user set --name ada --extend 30d", "no exit has been told")
+	d.startExit("e1")
+	d.run("user set --name ada --extend 30d")
+	d.contains("after the repeat", d.run("user list"), "2090-01-31")
+	d.run("user set --name ada --extend 30d")
+	d.contains("after a second payment", d.run("user list"), "2090-03-02")
+}
+
+func TestWhatComesBetweenAnExtensionThatFailedAndTheNext(t *testing.T) {
+	for between, want := range map[string]string{
+		"fleet sync": "2090-03-02",
+		"user set --name ada --expires 2091-01-01": "2091-01-31",
+		"user set --name ada --extend 1d":          "2090-02-01",
+		"user set --name ada --quota 1GB":          "2090-01-31",
+	} {
+		t.Run(between, func(t *testing.T) {
+			d := newDeskWithItsExitDown(t)
+			d.refuses("user set --name ada --extend 30d", "no exit has been told")
+			d.startExit("e1")
+			d.run(between)
+			d.run("user set --name ada --extend 30d")
+			d.contains("its expiry", d.run("user list"), want)
+		})
+	}
+}
+
+func TestOnlyAChangeWhoseCommandHasFailedIsTakenOver(t *testing.T) {
+	newDesk(t)
+	a := testkit.Must(authority.Open("net"))
+	defer a.Close()
+	changes := 0
+	begin := func() *authority.Attempts {
+		at := new(authority.Attempts)
+		testkit.Must(a.Once(at, "a payment", func() error { changes++; return nil }))
+		return at
+	}
+	first, second := begin(), begin()
+	equal(t, "the changes of two commands at once", changes, 2)
+	failure := errors.New("no exit answers")
+	_, _ = first.End(failure), second.End(failure)
+	testkit.Check(t, errors.Join(begin().End(nil), begin().End(nil)))
+	equal(t, "after their repeats", changes, 2)
+
+	_ = a.Batch(func() error { return begin().End(failure) })
+	changes = 0
+	testkit.Check(t, begin().End(nil))
+	equal(t, "the changes after one that was not committed", changes, 1)
+}
+
+func TestTheRepeatOfAKeysRevocationEndsNoNewerKey(t *testing.T) {
+	d := newDeskWithItsExitDown(t)
+	d.startExit("e1")
+	d.run("key add --name shop --out old.key")
+	d.run("admin add --name bot")
+	d.run("node add --role exit --name e2 --addr ~3:17000")
+	d.refuses("key revoke --name shop", "its latest changes may be missing")
+	d.refuses("key add --name shop --out new.key", "has not finished")
+	d.run("key add --name other --out other.key")
+	d.startExit("e2")
+	d.run("key revoke --name shop")
+	d.run("key add --name shop --out new.key")
+	equal(t, "the keys that are revoked", strings.Count(d.run("key list"), "revoked"), 1)
+}

@@ -1,0 +1,161 @@
+package authority
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"larchway.example/larchway/internal/base/statefile"
+	"larchway.example/larchway/internal/fleet/entry"
+	"larchway.example/larchway/internal/fleet/logdb"
+)
+
+// A command can fail or be killed after it has changed the log, and some changes must not be made again by its repeat.
+// Such a command locks an empty file while it runs, notes the file's name in the transaction of its change, and removes
+// the file as its last step. So a file that is noted and not locked is that of a change which nobody has reported as done.
+
+const (
+	attemptPrefix = "unfinished-"
+	// attemptsNote has the stamp of each attempt's change, by the name of its file.
+	attemptsNote = "attempts"
+	// attemptLife is how long a repeat is expected, unless no exit has been told of the change by then.
+	attemptLife = 24 * time.Hour
+)
+
+// Attempts are the changes that one command answers for. The zero value has none.
+type Attempts struct{ locks []*flock.Flock }
+
+// End takes the command's result, and returns it. After an error, the changes wait for a repeat.
+func (at *Attempts) End(result error) error {
+	var errs error
+	for _, lock := range at.locks {
+		if result == nil {
+			errs = errors.Join(errs, removeLocked(lock), statefile.SyncDir(filepath.Dir(lock.Path())))
+		}
+		lock.Close()
+	}
+	at.locks = nil
+	return errors.Join(result, errs)
+}
+
+func removeLocked(lock *flock.Flock) error {
+	err := os.Remove(lock.Path())
+	if lock.Close(); err != nil { // Windows removes no file that is open
+		return os.RemoveAll(lock.Path())
+	}
+	return nil
+}
+
+func prefixOf(purpose string) string {
+	return fmt.Sprintf("%s%.8x-", attemptPrefix, sha256.Sum256([]byte(purpose)))
+}
+
+// Once makes a change, unless a command that did not succeed has made one with the same purpose. Either way, at gets it.
+func (a *Authority) Once(at *Attempts, purpose string, change func() error) (isRepeat bool, _ error) {
+	err := a.Batch(func() error {
+		left, err := a.abandoned(a.batch, prefixOf(purpose))
+		if isRepeat = len(left) > 0; isRepeat {
+			at.locks = append(at.locks, left[0])
+			for _, other := range left[1:] {
+				other.Close()
+			}
+		}
+		if err != nil || isRepeat {
+			return err
+		} else if err := change(); err != nil {
+			return err
+		}
+		return a.beginAttempt(at, prefixOf(purpose)+rand.Text())
+	})
+	return isRepeat, err
+}
+
+func (a *Authority) beginAttempt(at *Attempts, name string) error {
+	lock := flock.New(filepath.Join(a.dir, name))
+	if err := lock.Lock(); err != nil {
+		return err
+	}
+	at.locks = append(at.locks, lock)
+	a.HandBack(lock.Path())
+	noted := notedAttempts(a.batch)
+	maps.DeleteFunc(noted, func(name string, _ uint64) bool { return isGone(filepath.Join(a.dir, name)) })
+	noted[name] = stampAfter(nil, 0)
+	text, _ := json.Marshal(noted) // it has nothing that could fail
+	a.batch.SetNote(attemptsNote, text)
+	return statefile.SyncDir(a.dir)
+}
+
+// Unfinished reports whether a change with a purpose waits for its repeat.
+func (a *Authority) Unfinished(purpose string) (bool, error) {
+	var at Attempts
+	err := a.takeOver(&at, prefixOf(purpose))
+	for _, lock := range at.locks {
+		lock.Close()
+	}
+	return len(at.locks) > 0, err
+}
+
+// TakeOverAll gives at every change that waits for its repeat, and returns how many it has.
+func (a *Authority) TakeOverAll(at *Attempts) (int, error) {
+	err := a.takeOver(at, attemptPrefix)
+	return len(at.locks), err
+}
+
+func (a *Authority) takeOver(at *Attempts, prefix string) error {
+	return a.view(func(tx *logdb.Tx) error {
+		left, err := a.abandoned(tx, prefix)
+		at.locks = append(at.locks, left...)
+		return err
+	})
+}
+
+// abandoned locks and returns the files of changes that wait for a repeat. It removes those that are too old, or were never made.
+func (a *Authority) abandoned(tx *logdb.Tx, prefix string) (locks []*flock.Flock, _ error) {
+	noted := notedAttempts(tx)
+	files, err := os.ReadDir(a.dir)
+	if err := errors.Join(err, tx.Err()); err != nil {
+		return nil, err
+	}
+	oldest := entry.StampAt(uint64(time.Now().Add(-attemptLife).UnixNano()))
+	if a.untold != 0 {
+		oldest = min(oldest, a.untold)
+	}
+	for _, file := range files {
+		if !strings.HasPrefix(file.Name(), prefix) {
+			continue
+		}
+		lock := flock.New(filepath.Join(a.dir, file.Name()), flock.SetFlag(os.O_RDWR))
+		switch locked, err := lock.TryLock(); {
+		case isGone(lock.Path()): // its command has just succeeded
+			lock.Close()
+		case err != nil:
+			return locks, err
+		case locked && noted[file.Name()] >= oldest:
+			locks = append(locks, lock)
+		case locked:
+			_ = removeLocked(lock) // it does no harm
+		}
+	}
+	return locks, nil
+}
+
+func notedAttempts(tx *logdb.Tx) map[string]uint64 {
+	noted := map[string]uint64{}
+	_ = json.Unmarshal(tx.Note(attemptsNote), &noted) // there may be none
+	return noted
+}
+
+func isGone(path string) bool {
+	_, err := os.Stat(path)
+	return errors.Is(err, fs.ErrNotExist)
+}
