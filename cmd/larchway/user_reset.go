@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -50,7 +51,7 @@ func userResetCommand() *cobra.Command {
 		for _, u := range users {
 			total, err := uses.total(u)
 			if err == nil {
-				err = a.ResetUse(u, total)
+				err = a.ResetUse(u, total, uses[u.ID].Shares)
 			}
 			if err != nil {
 				return err
@@ -61,16 +62,23 @@ func userResetCommand() *cobra.Command {
 }
 
 // lowerResets follows a seizure. A reset forgives all that had been counted by then, and
-// would forgive the bytes that are now void a second time.
+// would forgive the bytes that are now void a second time. One that does not say whose its bytes were is lowered to all that is left.
 func lowerResets(cmd *cobra.Command) error {
 	wereReset := (*authority.Authority).UsersThatWereReset
+	lackShares := func(a *authority.Authority) ([]authority.User, error) {
+		users, err := wereReset(a)
+		return slices.DeleteFunc(users, func(u authority.User) bool { _, known := a.SoundReset(u); return known }), err
+	}
 	var uses wholeUse
-	return changeAndPublish(cmd, uses.asking(wereReset), func(_ *cobra.Command, a *authority.Authority) error {
+	return changeAndPublish(cmd, uses.asking(lackShares), func(_ *cobra.Command, a *authority.Authority) error {
 		return a.Batch(func() error {
 			users, err := wereReset(a)
 			for i := 0; i < len(users) && err == nil; i++ {
-				var total uint64
-				if total, err = uses.total(users[i]); err == nil && total < users[i].Reset.Bytes {
+				total, known := a.SoundReset(users[i])
+				if !known {
+					total, err = uses.total(users[i])
+				}
+				if err == nil && total < users[i].Reset.Bytes {
 					err = a.Amend(users[i:i+1], func(terms *fleet.Account) { terms.Reset.Bytes = total })
 				}
 			}

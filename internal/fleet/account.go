@@ -49,6 +49,25 @@ type Reset struct {
 	Bytes uint64 // all that the account had ever used by then
 }
 
+// Shares are all of an account's bytes, by the exit that has counted them.
+type Shares map[NodeID]uint64
+
+// Total adds them up.
+func (s Shares) Total() (bytes uint64) {
+	for _, share := range s {
+		bytes += share
+	}
+	return bytes
+}
+
+// Max returns the fuller of two views of the same use.
+func (s Shares) Max(other Shares) Shares {
+	if other.Total() > s.Total() {
+		return other
+	}
+	return s
+}
+
 // Quota returns QuotaMB in bytes.
 func (a Account) Quota() uint64 { return uint64(a.QuotaMB) * 1e6 }
 

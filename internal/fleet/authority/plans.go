@@ -38,17 +38,6 @@ func (a *Registrar) ReplaceLink(u User) error {
 	return a.Amend([]User{u}, func(terms *fleet.Account) { terms.Link = link })
 }
 
-// ResetUse gives an account its whole quota again, given all the bytes that it has ever used.
-func (a *Registrar) ResetUse(u User, total uint64) error {
-	reset := fleet.Reset{At: uint32(time.Now().Unix()), Bytes: total}
-	return a.Amend([]User{u}, func(terms *fleet.Account) { terms.Reset = reset })
-}
-
-// UsersThatWereReset leaves out those that are revoked, or had used nothing by then.
-func (a *Registrar) UsersThatWereReset() ([]User, error) {
-	return a.usersThat(func(u User) bool { return !u.Revoked && u.Reset.Bytes > 0 })
-}
-
 // ExtendsFrom returns the time to which an extension is added: the expiry, or now if that has passed.
 func (u User) ExtendsFrom(now time.Time) (time.Time, error) {
 	if u.Expires.IsZero() {

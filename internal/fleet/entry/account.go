@@ -27,6 +27,8 @@ const (
 	Requests = FirstSealed + 2 // and the next few: those that the service must not carry out again
 	// NameWasFree has no value. It says that the command which issued the account had heard of all that the service had confirmed.
 	NameWasFree = FirstSealed + 32
+	// ResetShares says which exits had counted the bytes of a Reset.
+	ResetShares = FirstSealed + 33
 )
 
 // TermFields are those that a token has too.

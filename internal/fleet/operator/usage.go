@@ -18,12 +18,13 @@ import (
 type Use struct {
 	sheet.Use
 	Sessions int
+	Shares   fleet.Shares // only from WholeUsage
 }
 
 // Usage returns the use of some accounts, or of all if none is given. The errors are
 // those of the exits that did not answer, by name. Others keep copies of what those have counted.
 func (o *Operator) Usage(ctx context.Context, ids ...fleet.AccountID) (uses map[fleet.AccountID]Use, missed map[string]error) {
-	return o.usage(ctx, ids, new([sheet.Shards]bool))
+	return o.usage(ctx, usage.Query{Accounts: ids}, new([sheet.Shards]bool))
 }
 
 // fillingWait is how long exits that have just started may take to vouch for their counts, beside one that is down.
@@ -33,7 +34,7 @@ const fillingWait = 10 * time.Second
 func (o *Operator) WholeUsage(ctx context.Context, ids []fleet.AccountID) map[fleet.AccountID]Use {
 	for end := time.Now().Add(fillingWait); ; {
 		var vouched [sheet.Shards]bool
-		uses, _ := o.usage(ctx, ids, &vouched)
+		uses, _ := o.usage(ctx, usage.Query{Accounts: ids, Shares: true}, &vouched)
 		whole, all := map[fleet.AccountID]Use{}, true
 		for _, id := range ids {
 			if vouched[sheet.ShardOf(id)] {
@@ -51,24 +52,24 @@ func (o *Operator) WholeUsage(ctx context.Context, ids []fleet.AccountID) map[fl
 // fewAccounts are asked for by id. For more, the exits' whole tables cost less.
 const fewAccounts = 10_000
 
-func (o *Operator) usage(ctx context.Context, ids []fleet.AccountID, vouched *[sheet.Shards]bool) (uses map[fleet.AccountID]Use, missed map[string]error) {
-	if len(ids) > fewAccounts {
-		ids = nil
+func (o *Operator) usage(ctx context.Context, asked usage.Query, vouched *[sheet.Shards]bool) (uses map[fleet.AccountID]Use, missed map[string]error) {
+	if len(asked.Accounts) > fewAccounts {
+		asked.Accounts = nil
 	}
 	uses = map[fleet.AccountID]Use{}
 	var mu sync.Mutex
 	unpublished := o.askExits(func(_ int, c *directory.Client) error {
-		published, err := c.PublishUse(ctx, usage.Query{Accounts: ids})
+		published, err := c.PublishUse(ctx, asked)
 		mu.Lock()
 		defer mu.Unlock()
 		for id, n := range published.Sessions {
-			uses[id] = Use{sheet.Use{Last: sheet.HourOf(time.Now())}, uses[id].Sessions + n}
+			uses[id] = Use{sheet.Use{Last: sheet.HourOf(time.Now())}, uses[id].Sessions + n, nil}
 		}
 		return err
 	})
 	// Every exit is asked, since a shard's earlier keepers have it until its new ones do.
 	errs := o.askExits(func(i int, c *directory.Client) error {
-		for q := (usage.Query{Accounts: ids}); unpublished[i] == nil && q.From < sheet.Shards; {
+		for q := asked; unpublished[i] == nil && q.From < sheet.Shards; {
 			report, err := c.ReportUse(ctx, q)
 			if err != nil {
 				return err
@@ -77,7 +78,7 @@ func (o *Operator) usage(ctx context.Context, ids []fleet.AccountID, vouched *[s
 			}
 			mu.Lock()
 			for id, use := range report.All {
-				uses[id] = Use{use.Max(uses[id].Use), uses[id].Sessions}
+				uses[id] = Use{use.Max(uses[id].Use), uses[id].Sessions, uses[id].Shares.Max(report.Shares[id])}
 			}
 			for _, s := range report.Whole {
 				vouched[s%sheet.Shards] = true

@@ -28,9 +28,9 @@ func WithToken(ctx context.Context, token string) context.Context {
 // Work is what a job runs on.
 type Work struct {
 	*authority.Registrar
-	Tx    *logdb.Tx
-	asked []fleet.AccountID
-	job   *job
+	Tx           *logdb.Tx
+	asked, split []fleet.AccountID
+	job          *job
 }
 
 // Ask has Do return an account's use, or fail.
@@ -38,6 +38,9 @@ func (w *Work) Ask(id fleet.AccountID) {
 	w.AskIfKnown(id)
 	w.job.needs = append(w.job.needs, id)
 }
+
+// AskShares has Do return what each exit has counted of a use that is asked for.
+func (w *Work) AskShares(id fleet.AccountID) { w.split = append(w.split, id) }
 
 // AskIfKnown has Do return an account's use, if some keeper of it answers.
 func (w *Work) AskIfKnown(id fleet.AccountID) { w.asked = append(w.asked, id) }
@@ -160,7 +163,7 @@ func (s *Service) commit(ctx context.Context, st state, lease *lease, batch []*j
 				}
 			}
 		})
-		order.Writer, order.Ask, order.Ends = lease.Writer, w.asked, lease.Tickets
+		order.Writer, order.Ask, order.Split, order.Ends = lease.Writer, w.asked, w.split, lease.Tickets
 		lost = lease.checkKept(ctx)
 		return lost
 	})

@@ -69,7 +69,7 @@ func (e *exit) deliverAll(ctx context.Context) {
 		order := directory.Store{Writer: some[len(some)-1].Writer}
 		for _, d := range some {
 			order.Entries, order.Ask = append(order.Entries, d.Entries...), append(order.Ask, d.Ask...)
-			order.Ends = append(order.Ends, d.Ends...)
+			order.Ends, order.Split = append(order.Ends, d.Ends...), append(order.Split, d.Split...)
 		}
 		e.calling.Store(time.Now().UnixNano())
 		sums, err := e.Store(ctx, order)

@@ -23,6 +23,7 @@ type Query struct {
 	From     sheet.Shard       `json:"from,omitempty"` // where a Report is to begin
 	// Retiring says that some exit is about to go. Publish then finds out which keepers are down, and leaves out the sessions.
 	Retiring bool `json:"retiring,omitempty"`
+	Shares   bool `json:"shares,omitempty"` // a Report is to have them
 }
 
 func (q *Query) shards() (wanted byShard[bool], shards []sheet.Shard) {
@@ -79,26 +80,33 @@ type Report struct {
 	Rows []byte      `json:"rows"`
 	Next sheet.Shard `json:"next"`
 	// Whole has those of the shards for which the exit vouches.
-	Whole []sheet.Shard `json:"whole,omitempty"`
+	Whole  []sheet.Shard                    `json:"whole,omitempty"`
+	Shares map[fleet.AccountID]fleet.Shares `json:"shares,omitempty"`
 }
 
 // Report returns one page of the answer to a query.
 func (k *Keeper) Report(q *Query) (*Report, error) {
 	wanted, shards := q.shards()
 	r, period := &Report{Next: sheet.Shards}, k.today.Load().period
+	const shareBytes = 40 // in JSON, at most
+	shares := 0
 	for _, s := range shards {
-		if len(r.Rows) >= pageBytes {
+		if len(r.Rows)+shares*shareBytes >= pageBytes {
 			r.Next = s
 			break
 		}
 		if k.vouches(s) {
 			r.Whole = append(r.Whole, s)
 		}
-		uses, err := k.uses(s, period, wanted[s])
+		uses, err := k.uses(s, period, wanted[s], q.Shares)
 		if err != nil {
 			return nil, err
 		}
 		for _, id := range slices.Sorted(maps.Keys(uses)) {
+			if q.Shares {
+				put(&r.Shares, id, uses[id].shares)
+				shares += len(uses[id].shares)
+			}
 			r.Rows = binary.BigEndian.AppendUint64(r.Rows, uint64(id))
 			for _, n := range []uint64{uses[id].Period, uses[id].Total, uint64(uses[id].Last)} {
 				r.Rows = binary.AppendUvarint(r.Rows, n)
@@ -108,22 +116,37 @@ func (k *Keeper) Report(q *Query) (*Report, error) {
 	return r, nil
 }
 
+// SharesOf returns what each exit has counted for an account, or nil if the sheets cannot be read.
+func (k *Keeper) SharesOf(id fleet.AccountID) fleet.Shares {
+	if uses, _ := k.uses(sheet.ShardOf(id), sheet.Period{}, map[fleet.AccountID]bool{id: true}, true); uses[id] != nil {
+		return uses[id].shares
+	}
+	return nil
+}
+
+type useAndShares struct {
+	sheet.Use
+	shares fleet.Shares
+}
+
 // uses adds up a shard's sheets, for the wanted accounts or, if that is nil, for all.
-func (k *Keeper) uses(s sheet.Shard, period sheet.Period, wanted map[fleet.AccountID]bool) (map[fleet.AccountID]*sheet.Use, error) {
-	h, uses := &k.holdings[s], map[fleet.AccountID]*sheet.Use{}
+func (k *Keeper) uses(s sheet.Shard, period sheet.Period, wanted map[fleet.AccountID]bool, withShares bool) (map[fleet.AccountID]*useAndShares, error) {
+	h, uses := &k.holdings[s], map[fleet.AccountID]*useAndShares{}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for _, set := range h.sets {
+	for from, set := range h.sets {
 		err := set.Sum(k.reader(h, nil), func(e sheet.Entry) {
 			if wanted != nil && !wanted[e.Account] {
 				return
 			}
 			u := uses[e.Account]
 			if u == nil {
-				u = new(sheet.Use)
+				u = new(useAndShares)
 				uses[e.Account] = u
 			}
-			u.Add(e, period)
+			if u.Add(e, period); withShares && e.Bytes > 0 {
+				put((*map[fleet.NodeID]uint64)(&u.shares), from.origin, u.shares[from.origin]+e.Bytes)
+			}
 		})
 		if err != nil {
 			return nil, err

@@ -58,7 +58,7 @@ func (s *server) answer(c *call, f func(*service.Work) (authority.User, error)) 
 }
 
 func (s *server) describeWhole(c *call, r *authority.Registrar, u authority.User, sums directory.Sums) *User {
-	out := Describe(r, u).WithUse(sums[u.ID])
+	out := Describe(r, u).WithUse(sums[u.ID].Sum)
 	invite := r.InviteTo(u)
 	if invite != nil && s.cells != nil && u.InService(time.Now()) {
 		s.cells(c.Context(), invite, c.Method != http.MethodGet)
@@ -132,15 +132,22 @@ func (s *server) remove(c *call) (any, error) {
 }
 
 func (s *server) reset(c *call) (any, error) {
-	before, err := s.read(c)
+	var before authority.User
+	sums, err := s.do(c.Context(), func(w *service.Work) (err error) {
+		if before, err = find(w.Registrar, c.username); err == nil {
+			w.Ask(before.ID)
+			w.AskShares(before.ID)
+		}
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
 	return s.alter(c, c.seldom(resets, onHolder(func(r *authority.Registrar, u authority.User) error {
-		if u.ID != before.account.ID {
+		if u.ID != before.ID {
 			return errNotFound // it was deleted meanwhile, and its name given again
 		}
-		return r.ResetUse(u, *before.LifetimeUsedTraffic)
+		return r.ResetUse(u, sums[u.ID].Total, sums[u.ID].Shares)
 	})))
 }
 

@@ -117,7 +117,7 @@ func (s *server) search(c *call, names []string, text, status string) (matches [
 	settle := func() error {
 		defer func() { doubtful = nil }()
 		return s.withUse(c.Context(), doubtful, func(_ *authority.Registrar, u authority.User, sums directory.Sums) {
-			if _, spent := charged(u.Account, sums[u.ID]); spent == (status == limited) {
+			if _, spent := charged(u.Account, sums[u.ID].Sum); spent == (status == limited) {
 				add(u)
 			}
 		})

@@ -34,7 +34,7 @@ func (s *server) takeCensus(ctx context.Context) (*census, error) {
 		return s.withUse(ctx, some, func(r *authority.Registrar, u authority.User, sums directory.Sums) {
 			if out.bytes += sums[u.ID].Total; !u.Revoked {
 				out.users++
-				out.byStatus[Describe(r, u).WithUse(sums[u.ID]).Status]++
+				out.byStatus[Describe(r, u).WithUse(sums[u.ID].Sum).Status]++
 			}
 		})
 	}

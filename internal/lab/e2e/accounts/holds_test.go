@@ -67,6 +67,40 @@ func TestAHoldEndsAtItsFirstUseAfterASeizure(t *testing.T) {
 	_ = r.bed.Exits[0].AwaitEnd(r.ctx) // it ends by itself if it has learned of its retirement
 }
 
+func TestASeizureForgivesNoUseAfterTheServicesReset(t *testing.T) {
+	testkit.Long(t)
+	r := newRig(t)
+	r.serve(r.newKey("shop", "90d"))
+	link, seized := r.ok("POST /api/user", shop.Fields{"username": "ada"}).SubscriptionURL, r.bed.Exits[0]
+	useAt := func(only string, fetches int) {
+		r.operate("node drain --cancel --name", only)
+		for _, e := range r.bed.Exits {
+			if e.Name != only {
+				r.operate("node drain --name", e.Name)
+			}
+		}
+		phone := r.connect(link)
+		for range fetches {
+			phone.works()
+		}
+		phone.Kill()
+		r.await("the use to be counted", func() bool {
+			r.operate("user usage") // which has the exits hand over their last counts
+			return *r.ok("GET /api/user/ada", nil).UsedTraffic > 0
+		})
+	}
+	useAt(seized.Name, 50)
+	r.ok("POST /api/user/ada/reset", nil)
+	useAt(r.bed.Exits[1].Name, 1)
+	seized.Kill()
+	r.operate("node retire --seized --name", seized.Name)
+	r.await("the use at the other exit to be charged", func() bool {
+		r.operate("user usage")
+		ada := r.ok("GET /api/user/ada", nil)
+		return *ada.UsedTraffic > 0 && *ada.UsedTraffic == *ada.LifetimeUsedTraffic
+	})
+}
+
 func TestZeroLiftsAHoldsTimeoutAndNullLeavesIt(t *testing.T) {
 	testkit.Slow(t)
 	r := newRig(t)
