@@ -8,19 +8,20 @@ import (
 	"net/netip"
 
 	"larchway.example/larchway/internal/base/dest"
+	"larchway.example/larchway/internal/sys/dnsstub"
 )
 
 var errPortZero = errors.New("nothing can listen on port 0")
 
 // LookUp asks the exit for a name's IPv4 addresses, which takes a round trip and waits through an
-// outage. There is no need to before DialContext. If the name does not exist, the error is a
-// *net.DNSError with IsNotFound set. One that exists may have no address that the exit would give out.
+// outage. There is no need to before DialContext. If the name has no address, the error is a
+// *net.DNSError with IsNotFound set. One that has some may have none that the exit would give out.
 func (c *Client) LookUp(ctx context.Context, name string) ([]netip.Addr, error) {
 	found, err := c.lookUp(ctx, name)
 	if err != nil {
 		return nil, &net.DNSError{UnwrapErr: err, Err: err.Error(), Name: name}
 	} else if !found.Exists {
-		return nil, &net.DNSError{Err: "no such host", Name: name, IsNotFound: true}
+		return nil, dnsstub.NotFound(name, found.Bare)
 	}
 	return found.IPv4, nil
 }

@@ -21,10 +21,15 @@ const (
 type Found struct {
 	Exists bool         // the name has an address of some kind
 	IPv4   []netip.Addr // those that may be given out
+	Bare   bool         // the name has no address, but is in the DNS
 }
 
 // Append appends one byte for Exists, and four for each of the first 16 addresses.
+// Bare is written as a name that does not exist with one address, which earlier releases ignore.
 func (f Found) Append(b []byte) []byte {
+	if f.Bare {
+		return append(b, 0, 0, 0, 0, 0)
+	}
 	if !f.Exists {
 		return append(b, 0)
 	}
@@ -40,9 +45,12 @@ func DecodeFound(b []byte) (f Found, ok bool) {
 	if len(b)%4 != 1 || b[0] > 1 {
 		return f, false
 	}
+	if b[0] == 0 {
+		return Found{Bare: len(b) > 1}, true
+	}
 	for ip := range slices.Chunk(b[1:], 4) {
 		f.IPv4 = append(f.IPv4, netip.AddrFrom4([4]byte(ip)))
 	}
-	f.Exists = b[0] == 1
+	f.Exists = true
 	return f, true
 }

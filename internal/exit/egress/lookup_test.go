@@ -203,7 +203,7 @@ func TestALookUpGivesOutNoAddressThatIsForbidden(t *testing.T) {
 		return addr
 	})
 	e := New(cfg)
-	for name, want := range map[string]string{"open.test": "{true [127.0.0.1]}", "inside.test": "{true []}", "six.test": "{true []}", "none.test": "{false []}"} {
+	for name, want := range map[string]string{"open.test": "{true [127.0.0.1] false}", "inside.test": "{true [] false}", "six.test": "{true [] false}", "none.test": "{false [] true}", `no\name.test`: "{false [] false}"} {
 		found, err := e.find(t.Context(), name, new(Dials))
 		if found, ok := dest.DecodeFound(found.Append(nil)); fmt.Sprint(found) != want || !ok || err != nil {
 			t.Errorf("%s: %v, %v", name, found, err)

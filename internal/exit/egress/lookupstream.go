@@ -8,6 +8,7 @@ import (
 
 	"larchway.example/larchway/internal/base/dest"
 	"larchway.example/larchway/internal/session"
+	"larchway.example/larchway/internal/sys/dnsstub"
 )
 
 // A lookUp is a stream by which a client asks about a name. It counts as one of the session's dials.
@@ -42,6 +43,9 @@ func (e *Egress) find(ctx context.Context, name string, dials *Dials) (found des
 		return found, err
 	}
 	addrs, err := e.names.LookUp(ctx, accountLookups{e.lookups, dials.Account}, name)
+	if errors.Is(err, dnsstub.ErrNoAddress) {
+		return dest.Found{Bare: true}, nil
+	}
 	for _, addr := range addrs {
 		if found.Exists = true; addr.Is4() && e.permitsHost(addr) && !e.denies(dest.Addr{Name: name}) {
 			found.IPv4 = append(found.IPv4, addr)

@@ -51,6 +51,7 @@ type question struct {
 
 type answer struct {
 	addrs   []netip.Addr // never changed
+	exists  bool         // see dnsstub.Answer
 	expires time.Time
 }
 
@@ -69,10 +70,15 @@ func canonical(name string) string { return strings.TrimSuffix(strings.ToLower(n
 
 // lookUp returns a name's addresses of one family. Having none is no error.
 func (r *resolver) lookUp(ctx context.Context, sockets Sockets, name string, f family) ([]netip.Addr, error) {
+	a, err := r.answerFor(ctx, sockets, name, f)
+	return a.addrs, err
+}
+
+func (r *resolver) answerFor(ctx context.Context, sockets Sockets, name string, f family) (answer, error) {
 	// A server might read a backslash as an escape, and so answer for another name
 	// than the one by which the client's rules judged.
 	if strings.Contains(name, `\`) {
-		return nil, nil
+		return answer{}, nil
 	}
 	q := question{canonical(name), f}
 	r.mu.Lock()
@@ -82,7 +88,7 @@ func (r *resolver) lookUp(ctx context.Context, sockets Sockets, name string, f f
 		var err error
 		if a, err = r.find(ctx, sockets, q); err != nil {
 			timeout, _ := errors.AsType[net.Error](err)
-			return nil, &net.DNSError{UnwrapErr: err, Err: err.Error(), Name: name, IsTimeout: timeout != nil && timeout.Timeout()}
+			return answer{}, &net.DNSError{UnwrapErr: err, Err: err.Error(), Name: name, IsTimeout: timeout != nil && timeout.Timeout()}
 		}
 	}
 	r.mu.Lock()
@@ -90,7 +96,7 @@ func (r *resolver) lookUp(ctx context.Context, sockets Sockets, name string, f f
 	if len(a.addrs) <= keptAddresses {
 		r.answers.Put(q, a, keptAnswers)
 	}
-	return a.addrs, nil
+	return a, nil
 }
 
 func (r *resolver) find(ctx context.Context, sockets Sockets, q question) (answer, error) {
@@ -99,7 +105,9 @@ func (r *resolver) find(ctx context.Context, sockets Sockets, q question) (answe
 		return newAnswer(slices.DeleteFunc(listed, other), rereadEvery), nil
 	}
 	found, err := r.ask(ctx, sockets, q)
-	return newAnswer(found.Addrs, min(found.TTL, maxTTL)), err
+	a := newAnswer(found.Addrs, min(found.TTL, maxTTL))
+	a.exists = found.Exists
+	return a, err
 }
 
 func newAnswer(found []netip.Addr, ttl time.Duration) (a answer) {
@@ -234,10 +242,16 @@ func (r *resolver) servers() []netip.AddrPort {
 	return r.system
 }
 
-// LookUp returns a name's IPv4 addresses, or if it has none its IPv6 ones. Having neither is no error.
+// LookUp returns a name's IPv4 addresses, or if it has none its IPv6 ones. A name that does
+// not exist is no error. For one that exists with neither, the error is dnsstub.ErrNoAddress.
 func (n *Names) LookUp(ctx context.Context, sockets Sockets, name string) ([]netip.Addr, error) {
-	if addrs, err := n.lookUp(ctx, sockets, name, ipv4); len(addrs) > 0 || err != nil {
-		return addrs, err
+	first, err := n.answerFor(ctx, sockets, name, ipv4)
+	if len(first.addrs) > 0 || err != nil {
+		return first.addrs, err
 	}
-	return n.lookUp(ctx, sockets, name, ipv6)
+	addrs, err := n.lookUp(ctx, sockets, name, ipv6)
+	if len(addrs) == 0 && err == nil && first.exists {
+		err = dnsstub.ErrNoAddress
+	}
+	return addrs, err
 }

@@ -148,6 +148,9 @@ func (r *Resolver) answerItself(q *question, read reading, guest bool) Verdict {
 			if !read.searched { // a stand-in would have ended the search, which must not go on in the clear
 				r.setUnanswered(q.name, time.Now())
 			}
+			if found.bare {
+				return q.reply(dnsmessage.RCodeSuccess)
+			}
 			return q.reply(dnsmessage.RCodeNameError)
 		case mayBeNear:
 			addrs = r.nearOnes(q.name, found.addrs)

@@ -6,6 +6,8 @@ import (
 	"net"
 	"net/netip"
 	"time"
+
+	"larchway.example/larchway/internal/sys/dnsstub"
 )
 
 const (
@@ -44,6 +46,8 @@ type check struct {
 type finding struct {
 	exists, missing bool
 	addrs           []netip.Addr
+	// bare says that a missing name lacks only addresses. To deny it would deny its other records too.
+	bare bool
 	// served says that there were addresses. It stands in an outage, when they are too old to give out.
 	served bool
 	// crowded says that so many checks were running that this one's silence is no sign of an outage.
@@ -138,7 +142,7 @@ func (r *Resolver) find(key checkKey) finding {
 	default:
 		addrs, err = r.lookUpAsked(ctx, key.name, key.forGuest)
 	}
-	return finding{exists: err == nil, missing: isNotFound(err), addrs: addrs, served: len(addrs) > 0}
+	return finding{exists: err == nil, missing: isNotFound(err), bare: errors.Is(err, dnsstub.ErrNoAddress), addrs: addrs, served: len(addrs) > 0}
 }
 
 func isNotFound(err error) bool {

@@ -76,11 +76,7 @@ func (r *Resolver) lookUpShort(ctx context.Context, name string, forGuest bool) 
 			return addrs, err
 		}
 	}
-	return nil, notFound(name)
-}
-
-func notFound(name string) error {
-	return &net.DNSError{Err: "no such host", Name: name, IsNotFound: true}
+	return nil, dnsstub.NotFound(name, false)
 }
 
 func (r *Resolver) system(ctx context.Context, name string) ([]netip.Addr, error) {
@@ -119,7 +115,7 @@ func (r *Resolver) lookUpWhole(ctx context.Context, name string, forGuest bool) 
 	case found.err != nil:
 		return nil, &net.DNSError{UnwrapErr: found.err, Err: found.err.Error(), Name: name, IsTimeout: found.isSilence()}
 	case len(found.addrs) == 0:
-		return nil, notFound(name)
+		return nil, dnsstub.NotFound(name, found.exists)
 	default:
 		return slices.Clone(found.addrs), nil
 	}
@@ -156,6 +152,7 @@ type search struct {
 type result struct {
 	server netip.AddrPort
 	addrs  []netip.Addr
+	exists bool // see dnsstub.Answer
 	err    error
 }
 
@@ -208,7 +205,7 @@ func (s search) askForAddresses(ctx context.Context, server netip.AddrPort) resu
 		}
 	}
 	// Some servers never answer for IPv6, so only the lack of IPv4 leaves too much in doubt.
-	found := result{server: server, addrs: append(v4.addrs, v6.addrs...)}
+	found := result{server: server, addrs: append(v4.addrs, v6.addrs...), exists: v4.exists}
 	if len(found.addrs) == 0 || needs4 && v4.err != nil {
 		found.addrs, found.err = nil, cmp.Or(v4.err, v6.err)
 	}
@@ -248,7 +245,7 @@ func (s search) askUntilAnswered(ctx context.Context, server netip.AddrPort, kin
 		go func() {
 			answer, err := dnsstub.Ask(ctx, s.dial, server, s.name, kind, s.timeout)
 			select {
-			case first <- result{server, answer.Addrs, err}:
+			case first <- result{server, answer.Addrs, answer.Exists, err}:
 			default:
 			}
 		}()

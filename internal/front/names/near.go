@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/net/publicsuffix"
+
 	"larchway.example/larchway/internal/base/dest"
 	"larchway.example/larchway/internal/front/rules"
 )
@@ -62,7 +64,7 @@ func (r *Resolver) nearOnes(name string, addrs []netip.Addr) (near []netip.Addr)
 		if action, _ := r.rule(dest.Addr{IP: addr}); !addr.Is4() || !hasRule && action != rules.Direct {
 			continue
 		}
-		if r.IsReachedByAddress(addr) || r.isOwn(addr) {
+		if r.isReachedByAddress(addr) || r.isOwn(addr) {
 			near = append(near, addr)
 			r.noteNear(name)
 		}
@@ -76,9 +78,21 @@ func (r *Resolver) isOwn(addr netip.Addr) bool {
 	return addr.IsGlobalUnicast() && r.Bypass != nil && r.Bypass.IsOwn(addr)
 }
 
-// IsReachedByAddress reports whether a host is on the machine's own networks, or private and direct.
-// A guest for which the client dialled it by name would get past the machine's firewall.
-func (r *Resolver) IsReachedByAddress(addr netip.Addr) bool {
+// isReachedByAddress reports whether a host is on the machine's own networks, or private and direct.
+func (r *Resolver) isReachedByAddress(addr netip.Addr) bool {
 	action, _ := r.rule(dest.Addr{IP: addr})
-	return r.LANs != nil && (action == rules.Direct && isPrivate(addr) || r.LANs.IsNear(addr))
+	return action == rules.Direct && isPrivate(addr) || r.LANs.IsNear(addr)
+}
+
+// KeepsFromGuests reports whether the client must not dial an address of a direct name for a guest, which would get past the machine's
+// firewall. A private host whose address leads to the exit has no other way, so it is dialled if the user has chosen its name.
+func (r *Resolver) KeepsFromGuests(name string, addr netip.Addr) bool {
+	return r.LANs != nil && (r.isReachedByAddress(addr) || !isPublic(addr) && r.mayBeAnybodys(name))
+}
+
+// mayBeAnybodys reports whether a name is a public one whose rule, if it has one, does not say who owns it. A guest can give such a name any address.
+func (r *Resolver) mayBeAnybodys(name string) bool {
+	suffix, _ := publicsuffix.PublicSuffix(name)
+	isForSale := hasTopLevelDomain(name) && !isLocal(name) && !slices.Contains(reservedDomains, suffix)
+	return isForSale && len(r.Rules.DomainOf(name)) <= len(suffix)
 }

@@ -75,3 +75,16 @@ func TestAStrayPrivateRecordHidesNoPublicOne(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAChosenNameLeadsAGuestToAPrivateHost(t *testing.T) {
+	for rule, kept := range map[string]bool{
+		"ir": true, "co.ir": true, "duckdns.org": true,
+		"office.ir": false, "mine.duckdns.org": false, "lan": false, "corp": false, "internal": false, "home.arpa": false,
+	} {
+		r := ruled(t, rules.Tunnel, "direct "+rule)
+		r.LANs = nowhere{}
+		if r.KeepsFromGuests("host."+rule, netip.MustParseAddr("10.0.0.1")) != kept || r.KeepsFromGuests("host."+rule, netip.MustParseAddr("192.0.2.1")) {
+			t.Errorf("the rule for %s is misread", rule)
+		}
+	}
+}

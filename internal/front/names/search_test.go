@@ -41,7 +41,7 @@ func (n *internet) LookUp(_ context.Context, name string) ([]netip.Addr, error) 
 			return []netip.Addr{netip.MustParseAddr("192.0.2.1")}, nil
 		}
 	}
-	return nil, notFound(name)
+	return nil, dnsstub.NotFound(name, false)
 }
 
 // outage is an exit that never answers.

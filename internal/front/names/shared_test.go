@@ -80,3 +80,18 @@ func TestWhoJoinsASearchThatFailsSearchesAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyANameThatItsResolverDeniesIsDenied(t *testing.T) {
+	for _, code := range []dnsmessage.RCode{dnsmessage.RCodeSuccess, dnsmessage.RCodeNameError} {
+		c := capture(t, testkit.Patience)
+		c.use(serve(t, outside, func(query []byte) []byte { q := questionOf(query); return q.reply(code) }))
+		var m dnsmessage.Message
+		testkit.Eventually(t, "the resolver answers before a stand-in is due", func() bool {
+			testkit.Check(t, m.Unpack(replyTo(t, &c.Resolver, query(t, "mail.corp.test", dnsmessage.TypeA), router, false)))
+			return len(m.Answers) == 0
+		})
+		if m.RCode != code {
+			t.Errorf("%v became %v", code, m.RCode)
+		}
+	}
+}

@@ -18,6 +18,7 @@ import (
 	"larchway.example/larchway/internal/front/fronttest"
 	"larchway.example/larchway/internal/lab/netns"
 	"larchway.example/larchway/internal/lab/testbed"
+	"larchway.example/larchway/internal/lab/testbed/bedtest"
 )
 
 // startDevice starts a client with --tun, whose own look-ups go to nameserver.
@@ -34,23 +35,33 @@ func startDevice(t *testing.T, bed *site, nameserver string, flags ...string) *t
 
 // standIn asks the device for a name's address.
 func standIn(t *testing.T, h *testbed.Host, name string) netip.Addr {
+	return netip.AddrFrom4(askDevice(t, h, name).Answers[0].Body.(*dnsmessage.AResource).A)
+}
+
+func askDevice(t *testing.T, h *testbed.Host, name string) dnsmessage.Message {
 	c := testkit.Must(h.Dial(t.Context(), "udp", router+":53"))
 	defer c.Close()
 	testkit.Check(t, c.SetDeadline(time.Now().Add(fronttest.Timeout)))
 	m, buf := dnsmessage.Message{Questions: []dnsmessage.Question{{Name: dnsmessage.MustNewName(name + "."), Type: dnsmessage.TypeA, Class: dnsmessage.ClassINET}}}, make([]byte, 512)
 	testkit.Must(c.Write(testkit.Must(m.Pack())))
 	testkit.Check(t, m.Unpack(buf[:testkit.Must(c.Read(buf))]))
-	return netip.AddrFrom4(m.Answers[0].Body.(*dnsmessage.AResource).A)
+	return m
+}
+
+// addGuest puts a container behind a client's machine.
+func addGuest(t *testing.T, c *testbed.Client) *netns.Namespace {
+	guest := testkit.Must(netns.New())
+	t.Cleanup(func() { netns.Close(guest) })
+	testkit.Check(t, c.Host.Namespace().IP("link add box up type veth peer name eth0 netns %s\naddr add 172.20.0.1/24 dev box", guest.Path()))
+	testkit.Check(t, c.Host.Namespace().Sysctl("net/ipv4/ip_forward=1"))
+	testkit.Check(t, guest.IP("link set eth0 up\naddr add 172.20.0.2/24 dev eth0\nroute add default via 172.20.0.1"))
+	return guest
 }
 
 func TestAGuestsNameDoesNotLeadToTheMachinesLoopback(t *testing.T) {
 	t.Parallel()
 	c := startDevice(t, startSite(t), resolver, "--direct", "localhost")
-	guest := testkit.Must(netns.New())
-	defer netns.Close(guest)
-	testkit.Check(t, c.Host.Namespace().IP("link add box up type veth peer name eth0 netns %s\naddr add 172.20.0.1/24 dev box", guest.Path()))
-	testkit.Check(t, c.Host.Namespace().Sysctl("net/ipv4/ip_forward=1"))
-	testkit.Check(t, guest.IP("link set eth0 up\naddr add 172.20.0.2/24 dev eth0\nroute add default via 172.20.0.1"))
+	guest := addGuest(t, c)
 	service := testkit.Must(c.Host.Listen("tcp", "127.0.0.1:8001"))
 	defer service.Close()
 	to := netip.AddrPortFrom(standIn(t, c.Host, "localhost"), 8001).String()
@@ -189,5 +200,73 @@ func TestAGuestsNameDoesNotLeadPastTheMachinesFirewall(t *testing.T) {
 		if (err == nil) != isForwarded {
 			t.Errorf("the guest's connection to %s: %v", addr, err)
 		}
+	}
+}
+
+func TestANameWithNoAddressStillExists(t *testing.T) {
+	for name, flags := range map[string][]string{"tunnelled": nil, "direct": {"--direct", "test"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startDevice(t, startSite(t), resolver+"\nsearch empty.test", flags...)
+			if m := askDevice(t, c.Host, "mail.empty.test"); m.RCode != dnsmessage.RCodeSuccess || len(m.Answers) > 0 {
+				t.Errorf("the answer is %v, with %v", m.RCode, m.Answers)
+			}
+		})
+	}
+}
+
+// guestReachesModem has a guest connect by a direct name to a host beyond the uplink, which the machine's firewall may forbid.
+func guestReachesModem(t *testing.T, name, addr string, forbidden bool, flags ...string) bool {
+	bedtest.Need(t, "nft")
+	c := startDevice(t, startSite(t), "172.20.9.2", flags...)
+	guest, modem := addGuest(t, c), testkit.Must(netns.New())
+	defer netns.Close(modem)
+	// Only the client's own sockets get as far as that rule, as they alone reach a default route.
+	testkit.Check(t, c.Host.Namespace().IP("link add wan up type veth peer name eth0 netns %s\naddr add 172.20.9.1/24 dev wan\n"+
+		"route add default via 172.20.9.2 table 9\nrule add pref 30000 to %s lookup 9", modem.Path(), addr))
+	testkit.Check(t, modem.IP("link set eth0 up\naddr add 172.20.9.2/24 dev eth0\naddr add %s dev eth0", addr))
+	testkit.Check(t, modem.Do(func() error {
+		service, dns := testkit.Must(net.Listen("tcp", ":8001")), testkit.Must(net.ListenPacket("udp", "172.20.9.2:53"))
+		t.Cleanup(func() { service.Close(); dns.Close() })
+		go testkit.ServeDNS(dns, func(dnsmessage.Question) netip.Addr { return netip.MustParseAddr(addr) })
+		return nil
+	}))
+	if forbidden {
+		testkit.Must(c.Host.Output(t.Context(), "nft", "table inet mine { chain guests { type filter hook forward priority 0; ip daddr "+addr+" reject; }; }"))
+	}
+	to := netip.AddrPortFrom(standIn(t, c.Host, name), 8001).String()
+	dial := func() error {
+		conn, err := net.DialTimeout("tcp", to, fronttest.Timeout)
+		if err == nil {
+			conn.Close()
+		}
+		return err
+	}
+	testkit.Check(t, c.Host.Namespace().Do(dial))
+	return guest.Do(dial) == nil
+}
+
+func TestANameThatAnybodyCanHaveLeadsNoGuestPastTheFirewall(t *testing.T) {
+	for addr, flags := range map[string][]string{"192.168.100.1": {"--direct", "ir"}, "169.254.7.1": {"--tunnel-only", "--tunnel", "secret.test"}} {
+		t.Run(addr, func(t *testing.T) {
+			t.Parallel()
+			if guestReachesModem(t, "visitor.ir", addr, true, flags...) {
+				t.Error("the guest passed the firewall")
+			}
+		})
+	}
+}
+
+func TestAGuestReachesAPrivateHostThatARuleNames(t *testing.T) {
+	t.Parallel()
+	if !guestReachesModem(t, "wiki.office.ir", "192.168.100.1", false, "--direct", "office.ir") {
+		t.Error("the guest was refused")
+	}
+}
+
+func TestARuleForASiteLeadsNoGuestPastTheFirewall(t *testing.T) {
+	testkit.KnownIssue(t, `the guest passed the firewall`, "with --tun, a guest can pass the machine's firewall to a private host beyond the uplink, if a direct rule names that host's site")
+	if guestReachesModem(t, "wiki.office.ir", "192.168.100.1", true, "--direct", "office.ir") {
+		t.Error("the guest passed the firewall")
 	}
 }

@@ -75,7 +75,7 @@ func TestOnlyAWholeReplyToTheQuestionCounts(t *testing.T) {
 			return net.Dial(network, map[string]string{"udp": address, "tcp": tcp.Addr().String()}[network])
 		}, udp.LocalAddr().(*net.UDPAddr).AddrPort(), name, dnsmessage.TypeA, testkit.Patience)
 	}
-	if a, err := ask("odd-.test"); fmt.Sprint(a) != "{[192.0.2.1] 7s}" || err != nil {
+	if a, err := ask("odd-.test"); fmt.Sprint(a) != "{[192.0.2.1] 7s true}" || err != nil {
 		t.Errorf("%v, %v", a, err)
 	}
 	if _, err := ask("site.test"); !errors.Is(err, Refusal(dnsmessage.RCodeRefused)) {

@@ -33,6 +33,8 @@ type Dial = func(ctx context.Context, network, address string) (net.Conn, error)
 type Answer struct {
 	Addrs []netip.Addr
 	TTL   time.Duration // the least of any record, aliases included
+	// Exists says that the server has not denied the name, which may have other records.
+	Exists bool
 }
 
 // A Refusal is the code of a reply that does not answer, such as a server failure.
@@ -40,6 +42,18 @@ type Refusal dnsmessage.RCode
 
 func (r Refusal) Error() string {
 	return "the resolver answered " + strings.TrimPrefix(dnsmessage.RCode(r).String(), "RCode")
+}
+
+// ErrNoAddress says that a name exists but has no address, as a domain that only takes mail does.
+var ErrNoAddress = errors.New("the name has no address")
+
+// NotFound returns the standard library's error for a name with no address. It wraps ErrNoAddress if the name exists.
+func NotFound(name string, exists bool) error {
+	err := &net.DNSError{Err: "no such host", Name: name, IsNotFound: true}
+	if exists {
+		err.UnwrapErr = ErrNoAddress
+	}
+	return err
 }
 
 // ErrTooLong is the error of ReadFramed for a message over its limit.
@@ -83,7 +97,9 @@ func Ask(ctx context.Context, dial Dial, server netip.AddrPort, name string, kin
 	case isRefusal(head):
 		return Answer{}, Refusal(head.RCode)
 	}
-	return readAnswer(reply)
+	found, err := readAnswer(reply)
+	found.Exists = head.RCode == dnsmessage.RCodeSuccess
+	return found, err
 }
 
 func isRefusal(head dnsmessage.Header) bool {
