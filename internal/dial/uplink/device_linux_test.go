@@ -80,8 +80,40 @@ func expectDSLLine(t *testing.T, nameServers ...netip.AddrPort) {
 	}
 }
 
+// havePPP gives the machine so many PPP links, and a PPPoE session with each peer.
+func havePPP(t *testing.T, links int, peers ...int) {
+	oldTable, oldList := pppoeTable, listLinks
+	t.Cleanup(func() { pppoeTable, listLinks = oldTable, oldList })
+	table := []byte("Id       Address              Device\n")
+	for i, peer := range peers {
+		table = fmt.Appendf(table, "%08X 02:00:00:00:00:%02x     eth1\n", i+1, peer)
+	}
+	pppoeTable = t.TempDir() + "/pppoe"
+	testkit.Check(t, os.WriteFile(pppoeTable, table, 0o600))
+	listLinks = func() ([]netlink.Link, error) {
+		ppp := &netlink.GenericLink{LinkAttrs: netlink.LinkAttrs{EncapType: "ppp"}}
+		return append(slices.Repeat([]netlink.Link{ppp}, links), new(netlink.Device)), nil
+	}
+}
+
 func TestADSLLineIsNoTunnelThoughAnotherUplinkRoutesToSomeHost(t *testing.T) {
-	testkit.KnownIssue(t, `taken for a VPN`, "a dead PPP uplink is not left if another uplink has a route to a single host that is no name server, since it may then be a VPN")
+	havePPP(t, 1, 1)
+	expectDSLLine(t)
+	havePPP(t, 2, 1, 2)
+	expectDSLLine(t)
+}
+
+func TestADSLLineVouchesForNoVPNBesideIt(t *testing.T) {
+	for _, peers := range [][]int{nil, {1}, {1, 1}} {
+		if havePPP(t, 2, peers...); isAllPPPoE() {
+			t.Errorf("sessions with %v account for two links", peers)
+		}
+	}
+}
+
+func TestAModemsPPPLinkIsNoTunnelThoughAnotherUplinkRoutesToSomeHost(t *testing.T) {
+	testkit.KnownIssue(t, `taken for a VPN`, "a dead PPP uplink that is not surely PPPoE is not left if another uplink has a route to a single host that is no name server, since it may then be a VPN")
+	havePPP(t, 1)
 	expectDSLLine(t)
 }
 
