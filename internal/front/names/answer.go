@@ -115,12 +115,14 @@ func (r *Resolver) Answer(message []byte, dst netip.AddrPort, guest bool) Verdic
 func (r *Resolver) answerItself(q *question, read reading, guest bool) Verdict {
 	action, hasRule := r.ruleFor(q.name)
 	wantsReal := !hasRule && action == rules.Tunnel && r.prefersAddress(q.name)
-	mayBeNear := q.forIPv4() && action == rules.Direct && r.looksUpEarly(q.name)
+	mayBeNear := q.forIPv4() && action == rules.Direct && r.mayBeNear(q.name)
+	hasPlace := mayBeNear && r.hasEarlyPlace(q.name)
+	mayBeNear = hasPlace || mayBeNear && read.searched // which is looked up in any case
 	if to, _ := dest.New(q.name, 0); to.Name == "" || !wantsReal && !mayBeNear && !read.searched && read.suspects == nil {
 		return Verdict{Reply: r.standInReply(q, false)}
 	}
 	release := func(*check) {}
-	if mayBeNear {
+	if hasPlace {
 		release = r.countEarly()
 	}
 	return Verdict{Later: func(whole context.Context) []byte {

@@ -17,18 +17,19 @@ import (
 const (
 	// maxEarly is how many direct names are looked up so at once. Each holds two of a forwarder's places, of which dnsmasq has 150.
 	maxEarly = 24
-	// spareEarly more may be names that have been near before.
+	// spareEarly more may be names that are local or have been near before.
 	spareEarly, keptNear = 8, 256
 )
 
-func (r *Resolver) looksUpEarly(name string) bool {
-	if r.LANs == nil || !r.LANs.HasGuests() || r.Rules.MatchSearched(dest.Addr{Name: name}) != rules.Direct {
-		return false
-	}
+func (r *Resolver) mayBeNear(name string) bool {
+	return r.LANs != nil && r.LANs.HasGuests() && r.Rules.MatchSearched(dest.Addr{Name: name}) == rules.Direct
+}
+
+func (r *Resolver) hasEarlyPlace(name string) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	_, wasNear := r.wereNear.Get(name)
-	return r.early.Load() < maxEarly || wasNear && r.early.Load() < maxEarly+spareEarly
+	return r.early.Load() < maxEarly || (wasNear || isLocal(name)) && r.early.Load() < maxEarly+spareEarly
 }
 
 // countEarly counts a look-up until it is released, or its query must have been dropped. A check

@@ -13,27 +13,29 @@ import (
 	"larchway.example/larchway/internal/front/rules"
 )
 
-func expectLocalHostInALongBurst(t *testing.T, known bool) {
+func expectLocalHostInALongBurst(t *testing.T, name string, known bool) {
 	synctest.Test(t, func(t *testing.T) {
-		r := ruled(t, rules.Direct, "")
+		r := ruled(t, rules.Direct, "direct home.arpa")
 		r.LANs, r.System = everywhere{}, (&internet{hosts: "*"}).LookUp
 		if known {
-			meaning(t, r, "nas.test")
+			meaning(t, r, name)
 		}
 		for i := range 100 {
 			r.Answer(query(t, fmt.Sprint("site", i, ".test"), dnsmessage.TypeA), router, false)
 		}
-		if got := meaning(t, r, "nas.test"); got != "192.0.2.1" {
+		if got := meaning(t, r, name); got != "192.0.2.1" {
 			t.Errorf("it is at %s", got)
 		}
 	})
 }
 
-func TestAKnownLocalHostGetsItsAddressInAnyBurst(t *testing.T) { expectLocalHostInALongBurst(t, true) }
+func TestAKnownLocalHostGetsItsAddressInAnyBurst(t *testing.T) {
+	expectLocalHostInALongBurst(t, "nas.test", true)
+}
 
 func TestANewLocalHostGetsItsAddressInAnyBurst(t *testing.T) {
 	testkit.KnownIssue(t, `it is at nas`, "while a router looks up 24 direct names, a guest that is the first to look up a local host is refused a connection to it")
-	expectLocalHostInALongBurst(t, false)
+	expectLocalHostInALongBurst(t, "nas.test", false)
 }
 
 type nowhere struct{ everywhere }
@@ -87,4 +89,9 @@ func TestOnlyAChosenNameLeadsAGuestToAPrivateHost(t *testing.T) {
 			t.Errorf("the rule for %s is misread", rule)
 		}
 	}
+}
+
+func TestAHostWithALocalNameGetsItsAddressInAnyBurst(t *testing.T) {
+	expectLocalHostInALongBurst(t, "nas.corp", false)
+	expectLocalHostInALongBurst(t, "nas.home.arpa", false)
 }

@@ -1,0 +1,34 @@
+# Traffic that `--tun` dropped
+
+**Found by** independent testers of the clients and of the fixes of leaks, all models.
+
+## A rule ahead of all ours
+
+**How it showed.** A routing rule with a priority under 89 sent guests to another default route, where the kill switch dropped their packets.
+
+**Cause.** Rules were overtaken only from priority 88, and a rule cannot jump backwards.
+
+**Fix.** Such a rule is overtaken from the priority before its own. A copy of it after our early rules still routes its local destinations. A rule of priority 0 cannot be overtaken.
+
+**Cost.** There are two more rules for each. An earlier release's `kill-switch off` leaves them behind after a crash; the jump then leads nowhere, and the copy repeats the user's own rule.
+
+**Tests.** `TestARuleAheadOfAllOursCutsNobodyOff` and `TestARuleAheadOfAllOursKeepsItsLocalRoutesAndEarlierProhibitions` failed without the fix.
+
+## A local host in a burst
+
+**How it showed.** While 24 direct names were being looked up, a new local host got a stand-in, which its guest is refused.
+
+**Fix, in part.** A name under a search domain, or with no top-level domain, is looked up in any case, and its address was thrown away. It is now given out. Names under `.lan`, `.local` and `.home.arpa` may take the spare places.
+`TestAHostWithALocalNameGetsItsAddressInAnyBurst` failed without that. A local host with a public name looks like the rest of the burst, which must not wait (`TestARouterWaitsForASlowLocalNameButNotForABurst`), so `TestANewLocalHostGetsItsAddressInAnyBurst` still fails.
+
+## Still open
+
+No fix was built for these. Each drops traffic where the other choice would let some out or through.
+
+| Test | Why it stays |
+|---|---|
+| `TestGuestsWhoseRuleHasALastResortAreNotCutOff` | A rule that refuses the same guests next may mean that they are to use that one route or none |
+| `TestAPrivateRouteThatComesAfterACrashIsTaken` | We found nothing beyond [the four options](a-private-route-after-a-crash.md) |
+| `TestAPrivateSubnetThatIsRoutedByMarkIsReached` | Sparing marks [leaked, and was undone](what-the-fixes-of-lans-broke.md) |
+| `TestAGuestWithManyOldAddressesStillReachesNewOnes` | Its packets are those of a guest that guesses 40 times and is then right |
+| `TestAnyServerByTwoNewNamesSeesOnePort` | With one port, [a reply would not say which stand-in it is for](../one-resolver.md) |
