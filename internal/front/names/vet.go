@@ -25,7 +25,8 @@ func (r *Resolver) Vet(reply []byte) []byte {
 	var records []dnsmessage.ResourceBody
 	var addrs []netip.Addr
 	isAlias, anyRule, reveals := false, false, false
-	for record, err := q.Answer(); err == nil; record, err = q.Answer() {
+	answers, skipped := q.readSection(q.Answer, q.SkipAnswer)
+	for _, record := range answers {
 		if q.forAddresses() {
 			addrs = append(addrs, addressesIn(record.Body)...)
 		} else {
@@ -40,13 +41,12 @@ func (r *Resolver) Vet(reply []byte) []byte {
 			records = append(records, record.Body)
 		}
 	}
-	if slices.ContainsFunc(addrs, r.misleads) || slices.ContainsFunc(addrs, isPrivate) && r.mayBeBehindExit(q.name, addrs) {
+	if skipped && q.forAddresses() || slices.ContainsFunc(addrs, r.misleads) || slices.ContainsFunc(addrs, isPrivate) && r.mayBeBehindExit(q.name, addrs) {
 		return r.standInReply(&q, true)
 	}
 	_ = q.SkipAllAuthorities() // what follows then fails too
-	for record, err := q.Additional(); err == nil; record, err = q.Additional() {
-		reveals = reveals || r.reveals(record)
-	}
+	additionals, skipped := q.readSection(q.Additional, q.SkipAdditional)
+	reveals = reveals || skipped || slices.ContainsFunc(additionals, r.reveals)
 	// A cache keeps each link of a chain of aliases, and so would get around any one's rule.
 	if anyRule && isAlias || reveals {
 		return q.reply(q.head.RCode, records...)
