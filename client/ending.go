@@ -248,15 +248,15 @@ func (c *Conn) watchOrphanLocked() {
 	if c.delivered {
 		wait = max(linger-time.Since(c.deliveredAt), time.Second) // its end may be on the way
 	}
-	before, _ := c.stream.Confirmed()
+	before := c.stream.Passed()
 	c.orphan = time.AfterFunc(wait, func() {
 		now := c.client.lock()
 		defer c.client.unlock(now)
-		switch confirmed, _ := c.stream.Confirmed(); {
+		switch {
 		case c.ended:
 		case c.lingers():
 			c.releaseLocked(now)
-		case confirmed == before:
+		case c.stream.Passed() == before:
 			c.abortLocked(now, session.ReasonTimeout)
 		default:
 			c.watchOrphanLocked()
@@ -312,6 +312,17 @@ func (c *Conn) Confirmed() (n uint64) {
 	defer c.client.mu.Unlock()
 	if c.stream != nil {
 		n, _ = c.stream.Confirmed()
+	}
+	return n
+}
+
+// Passed is Confirmed, but while the session has no standby, and so nothing is confirmed, it counts
+// what has reached the exit. It shows that an upload moves, and promises nothing about its delivery.
+func (c *Conn) Passed() (n uint64) {
+	c.client.mu.Lock()
+	defer c.client.mu.Unlock()
+	if c.stream != nil {
+		n = c.stream.Passed()
 	}
 	return n
 }

@@ -49,7 +49,15 @@ func (p *Pair) awaitsMessage(untaken uint64) bool {
 	if p.resetAt.IsZero() {
 		p.resetAt = time.Now()
 	}
-	return p.sent.Load()+untaken-p.far.Confirmed() <= maxBeforeAbort && time.Since(p.resetAt) < abortGrace
+	return p.sent.Load()+untaken-p.passed() <= maxBeforeAbort && time.Since(p.resetAt) < abortGrace
+}
+
+// passed measures the upload's progress, which confirms do not in a session with no standby.
+func (p *Pair) passed() uint64 {
+	if far, ok := p.far.(interface{ Passed() uint64 }); ok {
+		return far.Passed()
+	}
+	return p.far.Confirmed()
 }
 
 // writeUp gives up if the application does in the meantime.
@@ -57,7 +65,7 @@ func (p *Pair) writeUp(b []byte) (written int, err error) {
 	p.writes.Add(1)
 	defer p.writes.Add(1)
 	c, isConn := p.app.(*Conn) // a device's window is so small that a longer message was cut by its own kernel
-	var confirmed uint64
+	var passed uint64
 	for moved := time.Now(); p.ctx.Err() == nil; {
 		if isConn && time.Since(moved) < orphanTimeout {
 			c.keepWindowMoving()
@@ -68,8 +76,8 @@ func (p *Pair) writeUp(b []byte) (written int, err error) {
 		if written += n; !errors.Is(err, os.ErrDeadlineExceeded) {
 			return written, err
 		}
-		if now := p.far.Confirmed(); n > 0 || now > confirmed {
-			moved, confirmed = time.Now(), now
+		if now := p.passed(); n > 0 || now > passed {
+			moved, passed = time.Now(), now
 		}
 		switch app, _ := p.app.Progress(); {
 		case !app.Closed:
@@ -137,10 +145,10 @@ func (p *Pair) EndUpload() {
 // awaitOrphan waits for the upload of an application that has closed, for as long as it moves.
 func (p *Pair) awaitOrphan() (stalled bool) {
 	for {
-		before := p.far.Confirmed()
+		before := p.passed()
 		patience, cancel := context.WithTimeout(p.ctx, orphanTimeout)
 		stalled = errors.Is(p.far.WaitDelivered(patience), context.DeadlineExceeded)
-		if cancel(); !stalled || p.far.Confirmed() == before {
+		if cancel(); !stalled || p.passed() == before {
 			return stalled
 		}
 	}

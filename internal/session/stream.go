@@ -83,6 +83,9 @@ func (st *Stream) Destination() []byte { return st.destination }
 // whether it has confirmed their end.
 func (st *Stream) Confirmed() (offset uint64, end bool) { return st.out.Confirmed() }
 
+// Passed returns how many of the bytes written have been confirmed or, while there was no standby, receipted.
+func (st *Stream) Passed() uint64 { return min(st.out.Freed(), st.out.Written()) }
+
 // SetFloors sets what the stream may hold each way without borrowing, from 4 KiB
 // to StreamFloor. What it already holds above that is borrowed, whatever the budget says.
 func (st *Stream) SetFloors(send, receive int) {

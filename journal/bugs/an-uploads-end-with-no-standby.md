@@ -1,0 +1,14 @@
+# With no standby, an upload lost its end
+
+**Found by** an independent tester of the clients, a model (`no-standby-loses-upload-tail`).
+
+**How it showed.** In a network with one exit, programs sent 400 KB over TLS and closed with the session tickets unread. Nine of ten lost their last 4 to 20 KB.
+
+**Cause.** A program's reset waits for its upload only if under 256 KiB are still to arrive. That was reckoned from the confirms, and with no standby there are none.
+The three timers that give up a closed upload after 15 minutes with no progress had the same mistake.
+
+**Fix.** All four ask `Conn.Passed`, which counts the exit's receipts while there is no standby. Whatever decides that an upload is whole still asks for confirms.
+
+**Cost.** With no standby, the reset of a program that has uploaded much now reaches the server 10 s late, as that of one which has uploaded little already did.
+
+**Test.** `TestTheEndOfALongUploadPrecedesItsProgramsResetWithNoStandby`, seen to fail without the fix. The timers have no test with no standby.
