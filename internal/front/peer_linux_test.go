@@ -87,6 +87,17 @@ func TestAResetWaitsUntilADownloadHasBeenRead(t *testing.T) {
 	}
 }
 
+func TestAResetGivesAProgramAMomentToReadAShortDownload(t *testing.T) {
+	c, _, p := paired(t)
+	needSockDiag(t, c)
+	testkit.Must(p.Down().Write(make([]byte, 5000)))
+	p.Drain()
+	began := time.Now()
+	if p.Cut(nil); time.Since(began) < 200*time.Millisecond {
+		t.Errorf("the reset came %v behind unread bytes", time.Since(began))
+	}
+}
+
 func TestAResetDoesNotWaitForALeftoverToBeRead(t *testing.T) {
 	testkit.Slow(t)
 	c, _, p := paired(t)
