@@ -35,6 +35,9 @@ type ending struct {
 	rejected    bool    // an abort is the destination's fault
 	passedOn    *uint64 // what Abandon gave for the download's offset
 
+	// What earlier exchanges wrote and read, which the event leaves out.
+	writtenBefore, readBefore uint64
+
 	done, settled latch // for ended, and for delivered or ended
 }
 
@@ -120,6 +123,14 @@ func (c *Conn) Release() bool {
 	return true
 }
 
+// NextExchange is for a proxy that uses the stream for another request. The offsets of a
+// stream_reset event then count from here.
+func (c *Conn) NextExchange() {
+	c.client.mu.Lock()
+	defer c.client.mu.Unlock()
+	c.writtenBefore, c.readBefore = c.written, c.read
+}
+
 // Reject is for a proxy that finds the destination's answer malformed or cut short.
 // The Abort or Abandon that follows has the reason "bad_response", and not "aborted".
 func (c *Conn) Reject() {
@@ -202,6 +213,9 @@ func (c *Conn) logResetLocked() {
 	if c.passedOn != nil {
 		reset.DownDelivered = *c.passedOn
 	}
+	reset.UpDelivered -= min(reset.UpDelivered, c.writtenBefore)
+	reset.UpConfirmed -= min(reset.UpConfirmed, c.writtenBefore)
+	reset.DownDelivered -= min(reset.DownDelivered, c.readBefore)
 	c.client.events.add(Event{Name: report.StreamReset, Reason: c.reset.Reason, Reset: &reset})
 }
 

@@ -99,3 +99,19 @@ func TestAReleasedStreamIsResetWithNoEvent(t *testing.T) {
 	p.stop()
 	p.resets.expectNone(t)
 }
+
+func TestAResetEventCountsFromTheLastExchange(t *testing.T) {
+	p := startProxy(t)
+	near, far := pipe(t, p.Client)
+	for _, text := range []string{"the first", "next"} {
+		near.NextExchange()
+		ft.Send(t, near, text)
+		ft.Expect(t, far, text)
+		ft.Send(t, far, text)
+		ft.Expect(t, near, text)
+	}
+	resetOnceAcknowledged(far)
+	if e := testkit.Receive(t, p.resets); e.UpDelivered != 4 || e.UpConfirmed > 4 || e.DownDelivered != 4 {
+		t.Errorf("the event states %+v", *e.Reset)
+	}
+}

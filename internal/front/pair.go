@@ -51,6 +51,8 @@ type Pair struct {
 	tearDown context.CancelCauseFunc
 	release  func()
 
+	sentBefore uint64 // by earlier pairs of the same stream
+
 	sent    atomic.Uint64 // bytes of the upload that far has taken
 	writes  atomic.Uint64 // counts each write to far as it begins and as it ends
 	resetAt time.Time     // when the uploader saw the application's reset

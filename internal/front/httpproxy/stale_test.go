@@ -1,0 +1,117 @@
+package httpproxy
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"larchway.example/larchway/client"
+	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/base/dest"
+	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/front"
+	ft "larchway.example/larchway/internal/front/fronttest"
+)
+
+// A staleNetwork is also its first stream. Once that is down, it delivers nothing, and ends in reset.
+type staleNetwork struct {
+	front.Stream
+	down      atomic.Bool
+	written   atomic.Uint64 // before that
+	swallowed chan struct{} // closed by the exclamation mark that ends a body
+	reset     client.ResetError
+}
+
+func (n *staleNetwork) Dial(ctx context.Context, to dest.Addr) (front.Stream, error) {
+	stream, err := front.Direct{}.Dial(ctx, to)
+	if n.down.Load() {
+		return stream, err
+	}
+	n.Stream = stream
+	return n, err
+}
+
+func (*staleNetwork) Associate(context.Context, front.Receiver) (front.Association, error) {
+	return nil, net.ErrClosed
+}
+
+func (n *staleNetwork) Write(p []byte) (int, error) {
+	if !n.down.Load() {
+		n.written.Add(uint64(len(p)))
+		return n.Stream.Write(p)
+	}
+	if bytes.ContainsRune(p, '!') {
+		close(n.swallowed)
+	}
+	return len(p), nil
+}
+
+func (n *staleNetwork) WaitDelivered(context.Context) error {
+	reset := n.reset
+	reset.UpDelivered += n.written.Load()
+	return &reset
+}
+
+// postOnAStaleStream sends a request on a kept stream, which its server then closes.
+func postOnAStaleStream(t *testing.T, reset client.ResetError, rest string, linger int) (net.Conn, net.Listener) {
+	network := &staleNetwork{reset: reset, swallowed: make(chan struct{})}
+	s := &Server{Network: network}
+	s.once.Do(func() { s.closes = closes{afterUploads: rate.NewLimiter(0, 0), idle: time.Hour, life: time.Hour} })
+	l, c := listen(t), ft.Dial(t, ft.Serve(t, s.Serve))
+	server := upload(t, c, l, nil, done)
+	network.down.Store(true)
+	ft.Send(t, c, crlf(fmt.Sprint("POST http://", l.Addr(), "/ HTTP/1.1|", rest)))
+	testkit.Receive(t, network.swallowed)
+	testkit.Check(t, server.(*net.TCPConn).SetLinger(linger))
+	server.Close()
+	return c, l
+}
+
+func TestARequestThatMissedItsKeptStreamTakesANewOne(t *testing.T) {
+	for _, rest := range []string{"Content-Length: 9||body end!", "Transfer-Encoding: chunked||5|body |4|end!|0||"} {
+		c, l := postOnAStaleStream(t, client.ResetError{Reason: "destination_reset"}, rest, -1)
+		server := accept(t, l)
+		if body := testkit.Must(io.ReadAll(testkit.Must(http.ReadRequest(bufio.NewReader(server))).Body)); string(body) != "body end!" {
+			t.Errorf("the server got %q", body)
+		}
+		ft.Send(t, server, done)
+		ft.Expect(t, c, done)
+		upload(t, c, l, server, done)
+	}
+}
+
+func TestARequestThatAServerMayHaveSeenIsNotRepeated(t *testing.T) {
+	for _, end := range []struct {
+		reset  client.ResetError
+		linger int
+	}{
+		{client.ResetError{Reason: "destination_reset", Reset: report.Reset{UpDelivered: 1}}, -1},
+		{client.ResetError{Reason: "destination_reset"}, 0}, // a reset acknowledges nothing
+		{client.ResetError{Reason: "failover"}, -1},
+	} {
+		c, _ := postOnAStaleStream(t, end.reset, "Content-Length: 4||end!", end.linger)
+		if got, err := io.ReadAll(c); len(got) > 0 || os.IsTimeout(err) {
+			t.Errorf("after %+v, the program's connection ended with %q, %v", end, got, err)
+		}
+	}
+}
+
+func TestALongRequestThatMissedItsKeptStreamTakesANewOne(t *testing.T) {
+	testkit.KnownIssue(t, `it got no answer`, "in a flood of plain HTTP uploads, an outage that outlasts the server's idle limit resets those of over 64 KB")
+	c, l := postOnAStaleStream(t, client.ResetError{Reason: "destination_reset"}, "Content-Length: 70001||"+strings.Repeat("x", 70_000)+"!", -1)
+	go http.Serve(l, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) })) //nolint:errcheck // it ends with l
+	if _, err := c.Read(make([]byte, 1)); err != nil {
+		t.Error("it got no answer:", err)
+	}
+}
