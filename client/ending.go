@@ -108,14 +108,14 @@ func (c *Conn) Interrupt() {
 }
 
 // Release is Abort, with no event, for a stream whose exchange is over. It does
-// nothing, and reports false, unless all that was written is confirmed.
+// nothing, and reports false, unless Passed counts all that was written.
 func (c *Conn) Release() bool {
 	now := c.client.lock()
 	defer c.client.unlock(now)
 	if c.closed || c.stream == nil {
 		return false
 	}
-	if confirmed, _ := c.stream.Confirmed(); confirmed < c.written {
+	if c.stream.Passed() < c.written {
 		return false
 	}
 	c.releaseLocked(now)

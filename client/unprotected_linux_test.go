@@ -47,3 +47,13 @@ func TestTheEndOfALongUploadPrecedesItsProgramsResetWithNoStandby(t *testing.T) 
 		ft.Expect(t, far, "tail")
 	})
 }
+
+func TestAStreamIsReleasedWithNoStandby(t *testing.T) {
+	testkit.Slow(t)
+	withNoStandby(t, client.Config{}, func(c *client.Client) {
+		near, far := pipe(t, c)
+		ft.Send(t, near, "request")
+		ft.Expect(t, far, "request")
+		testkit.Eventually(t, "the release", near.Release)
+	})
+}

@@ -181,7 +181,7 @@ func (p *Pair) FinishBehind(app *Conn) {
 	})
 }
 
-// Release is for a stream that has no more to carry either way. Once the upload is confirmed it is
+// Release is for a stream that has no more to carry either way. Once the upload has passed it is
 // reset, with no event, which leaves no port resting at the exit. Failing that, finish is called.
 func (p *Pair) Release(app *Conn, finish func()) {
 	p.release()

@@ -39,7 +39,13 @@ func (p *Pair) Up() io.Writer { return writerFunc(p.writeUp) }
 // closes a socket with bytes unread, such as TLS session tickets, behind a whole message.
 func (p *Pair) FailUpload() {
 	defer p.Abort()
-	for p.far.Confirmed() < p.sent.Load() && p.awaitsMessage(0) && ctxtime.Sleep(p.ctx, confirmPoll) {
+	for dropped := p.unread.Load(); p.far.Confirmed() < p.sent.Load() && p.awaitsMessage(0) && ctxtime.Sleep(p.ctx, confirmPoll); {
+		// With no standby no confirm comes, and a cancelled download must not go on for the whole grace.
+		if p.passed() < p.sent.Load() {
+			dropped = p.unread.Load()
+		} else if p.unread.Load()-dropped > maxBeforeAbort {
+			return
+		}
 	}
 }
 

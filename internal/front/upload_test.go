@@ -42,3 +42,28 @@ func TestAClosedUploadIsGivenUpOnlyOnceItStands(t *testing.T) {
 		}
 	})
 }
+
+func (closedApp) Write([]byte) (int, error) { return 0, tcpsock.ErrReset }
+
+// An unprotected stream has taken a byte to its exit, and confirms nothing.
+type unprotected struct{ crawl }
+
+func (unprotected) Write(p []byte) (int, error)      { return len(p), nil }
+func (unprotected) SetWriteDeadline(time.Time) error { return nil }
+func (unprotected) Confirmed() uint64                { return 0 }
+func (unprotected) Passed() uint64                   { return 1 }
+
+func TestACancelledDownloadSoonStopsWithNoStandby(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, dropped := front.Join(context.Background(), closedApp{}, unprotected{}), 0
+		_, err := p.Up().Write([]byte("?"))
+		go p.FailUpload()
+		for piece := make([]byte, 10_000); err == nil; dropped += len(piece) {
+			time.Sleep(10 * time.Millisecond)
+			_, err = p.Down().Write(piece)
+		}
+		if dropped > 500_000 {
+			t.Errorf("%d bytes were fetched for nobody", dropped)
+		}
+	})
+}

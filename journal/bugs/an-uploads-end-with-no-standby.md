@@ -9,6 +9,9 @@ The three timers that give up a closed upload after 15 minutes with no progress 
 
 **Fix.** All four ask `Conn.Passed`, which counts the exit's receipts while there is no standby. Whatever decides that an upload is whole still asks for confirms.
 
+The tester found two more of the kind. Beyond 200 plain HTTP requests a second some got 502, since a stream was released only once confirmed (`no-standby-http-fetches-get-busy`). That now asks `Passed` too.
+And a cancelled download went on for 10 s (`no-standby-cancelled-download-goes-on`). Once the exit has the whole upload, the wait now ends after 256 KiB of download.
+
 **Cost.** With no standby, the reset of a program that has uploaded much now reaches the server 10 s late, as that of one which has uploaded little already did.
 
-**Test.** `TestTheEndOfALongUploadPrecedesItsProgramsResetWithNoStandby`, seen to fail without the fix. The timers have no test with no standby.
+**Test.** `TestTheEndOfALongUploadPrecedesItsProgramsResetWithNoStandby`, `TestAStreamIsReleasedWithNoStandby` and `TestACancelledDownloadSoonStopsWithNoStandby`, each seen to fail without the fix. The timers have no test with no standby.
