@@ -29,7 +29,7 @@ type staleNetwork struct {
 	front.Stream
 	down      atomic.Bool
 	written   atomic.Uint64 // before that
-	swallowed chan struct{} // closed by the exclamation mark that ends a body
+	swallowed chan struct{} // closed by the exclamation mark that ends a request
 	reset     client.ResetError
 }
 
@@ -79,10 +79,10 @@ func postOnAStaleStream(t *testing.T, reset client.ResetError, rest string, ling
 }
 
 func TestARequestThatMissedItsKeptStreamTakesANewOne(t *testing.T) {
-	for _, rest := range []string{"Content-Length: 9||body end!", "Transfer-Encoding: chunked||5|body |4|end!|0||"} {
+	for want, rest := range map[string]string{"body!": "Content-Length: 5||body!", "chunks": "Transfer-Encoding: chunked||5|chunk|1|s|0|Last: !||"} {
 		c, l := postOnAStaleStream(t, client.ResetError{Reason: "destination_reset"}, rest, -1)
 		server := accept(t, l)
-		if body := testkit.Must(io.ReadAll(testkit.Must(http.ReadRequest(bufio.NewReader(server))).Body)); string(body) != "body end!" {
+		if body := testkit.Must(io.ReadAll(testkit.Must(http.ReadRequest(bufio.NewReader(server))).Body)); string(body) != want {
 			t.Errorf("the server got %q", body)
 		}
 		ft.Send(t, server, done)
