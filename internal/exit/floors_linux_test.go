@@ -4,6 +4,8 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
+	"strconv"
 	"testing"
 	"time"
 
@@ -63,6 +65,29 @@ func TestWhatABrokenSocketHeldTakesNoLoanFromOthers(t *testing.T) {
 	})
 }
 
+func tcpInfo(c *net.TCPConn) (info *unix.TCPInfo) {
+	_ = must(c.SyscallConn()).Control(func(fd uintptr) { info = must(unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)) })
+	return info
+}
+
+// growFarBuffer has the kernel enlarge the buffer at the exit's end of c to hold n bytes. By itself
+// it does so only for a fast reader, which the exit is not on a busy machine.
+func growFarBuffer(t *testing.T, c *net.TCPConn, n int) {
+	is := func(want net.Addr, name func(int) (unix.Sockaddr, error), fd int) bool {
+		got, _ := name(fd)
+		in, ok := got.(*unix.SockaddrInet4)
+		return ok && (&net.TCPAddr{IP: in.Addr[:], Port: in.Port}).String() == want.String()
+	}
+	for _, entry := range must(os.ReadDir("/proc/self/fd")) {
+		if fd := must(strconv.Atoi(entry.Name())); is(c.RemoteAddr(), unix.Getsockname, fd) && is(c.LocalAddr(), unix.Getpeername, fd) {
+			testkit.Check(t, unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, n))
+			testkit.Check(t, unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1))
+			return
+		}
+	}
+	t.Fatal("the exit has no such socket")
+}
+
 // burstAfterIdling has a stream give back its large buffer. The destination then uses the
 // window that it was offered, while the client is away and squeeze has taken memory. It
 // returns how many segments were dropped.
@@ -75,6 +100,7 @@ func burstAfterIdling(t *testing.T, squeeze func(*memory)) uint32 {
 	st := p.open(site, "request")
 	p.until("the connection", func() bool { return len(accepted) > 0 })
 	c, got, buf := <-accepted, 0, make([]byte, 1<<20)
+	growFarBuffer(t, c, 512<<10)
 	go func() { _, _ = c.Write(make([]byte, warmUp)) }()
 	for got < warmUp {
 		p.until("more of the download", func() bool { return st.Readable() > 0 })
@@ -91,12 +117,8 @@ func burstAfterIdling(t *testing.T, squeeze func(*memory)) uint32 {
 
 	squeeze(x.memory)
 	go func() { _, _ = c.Write(make([]byte, warmUp)) }()
-	var info *unix.TCPInfo
-	for range 30 {
-		time.Sleep(100 * time.Millisecond)
-		_ = must(c.SyscallConn()).Control(func(fd uintptr) { info = must(unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)) })
-	}
-	return info.Unacked
+	time.Sleep(3 * time.Second)
+	return tcpInfo(c).Unacked
 }
 
 func TestAnIdleStreamsWindowIsHonouredWhenTheLoansAreOut(t *testing.T) {
