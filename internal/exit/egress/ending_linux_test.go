@@ -34,14 +34,7 @@ func replyAndForget(t *testing.T, c *net.TCPConn, reply []byte) {
 func TestAWholeDownloadEndsCleanlyThoughItsServerHasForgottenIt(t *testing.T) {
 	testkit.Slow(t)
 	f, c := pair(t, 0)
-	testkit.Eventually(t, "the connection", func() (ok bool) {
-		f.between(func() {
-			if ok = f.tcp.sock != nil; ok { // so that no minute need pass
-				testkit.Check(t, setOption(f.tcp.sock.polled, unix.IPPROTO_TCP, unix.TCP_KEEPIDLE, 2))
-			}
-		})
-		return ok
-	})
+	f.hasten(2, unix.TCP_KEEPIDLE)
 	reply := noise(20 << 10)
 	replyAndForget(t, c, reply)
 	f.with(func() { f.room = 1 << 20 })
@@ -99,6 +92,7 @@ func TestATrickleClosesAStalledWindow(t *testing.T) {
 func TestABufferThatGoesOnStretchingUnpaidIsPinnedUntilItIsRead(t *testing.T) {
 	f, c := pair(t, 0)
 	f.with(func() { f.poor = true })
+	f.awaitConnection()
 	testkit.Must(c.Write([]byte("tick")))
 	time.Sleep(2 * stalledAfter)
 	pinned := func() (is bool) {
@@ -126,10 +120,7 @@ func deafen(t *testing.T, c *net.TCPConn) {
 
 func TestASilentDestinationOutlastsAnyOutageAndThenTimesOut(t *testing.T) {
 	f, c := pair(t, 1<<20)
-	testkit.Eventually(t, "the connection", func() (ok bool) {
-		f.between(func() { ok = f.tcp.sock != nil })
-		return ok
-	})
+	f.awaitConnection()
 	deafen(t, c)
 	was := map[int]int{}
 	f.between(func() {
@@ -152,15 +143,11 @@ func TestASilentDestinationOutlastsAnyOutageAndThenTimesOut(t *testing.T) {
 
 // hasten sets options of the exit's socket, so that no minutes need pass.
 func (f *fakeTunnel) hasten(value int, options ...int) {
-	testkit.Eventually(f.t, "the connection", func() (ok bool) {
-		f.between(func() {
-			if ok = f.tcp.sock != nil; ok {
-				for _, option := range options {
-					testkit.Check(f.t, setOption(f.tcp.sock.polled, unix.IPPROTO_TCP, option, value))
-				}
-			}
-		})
-		return ok
+	f.awaitConnection()
+	f.between(func() {
+		for _, option := range options {
+			testkit.Check(f.t, setOption(f.tcp.sock.polled, unix.IPPROTO_TCP, option, value))
+		}
 	})
 }
 

@@ -76,7 +76,13 @@ func (f *fakeTunnel) cut() (d Delivery) {
 	return d
 }
 
+// awaitConnection waits until the exit has its socket, which can be long after the destination has accepted.
+func (f *fakeTunnel) awaitConnection() {
+	testkit.Eventually(f.t, "the connection", func() (ok bool) { f.between(func() { ok = f.tcp.sock != nil }); return ok })
+}
+
 func (f *fakeTunnel) receiveSize() (n int) {
+	f.awaitConnection()
 	f.between(func() { n = f.tcp.sock.receiveSize() })
 	return n
 }

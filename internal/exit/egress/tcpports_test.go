@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"larchway.example/larchway/internal/base/share"
-	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/session"
 )
@@ -25,7 +24,7 @@ func TestAnAccountLeavesPortsToADestination(t *testing.T) {
 			accept(t, popular)
 		}
 		for _, f := range open {
-			testkit.Eventually(t, "the connection", func() (ok bool) { f.between(func() { ok = f.tcp.sock != nil }); return ok })
+			f.awaitConnection()
 		}
 	}
 
