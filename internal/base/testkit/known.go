@@ -70,7 +70,7 @@ func otherFailure(output string, err error, expected *regexp.Regexp) string {
 // fails now and then. It is reported as KnownIssue's outcomes are, and the test's other checks stand.
 func KnownFailure(t testing.TB, issue, what string) {
 	t.Helper()
-	t.Log(reportOutcome(t, "failed one check, as it may ("+what+")", issue))
+	Remark(t, "%s", reportOutcome(t, "failed one check, as it may ("+what+")", issue))
 }
 
 func reportOutcome(t testing.TB, outcome, issue string) string {

@@ -15,6 +15,7 @@ func TestAKnownIssueIsRunAndReported(t *testing.T) {
 	t.Run("open", func(t *testing.T) {
 		KnownIssue(t, `it shows`, "a bug")
 		Remark(t, "a trace\n        of two lines")
+		KnownFailure(t, "a rare bug", "this time")
 		t.Fatal("it shows\nand it shows again")
 	})
 	t.Run("gone", func(t *testing.T) { KnownIssue(t, `it shows`, "another") })
