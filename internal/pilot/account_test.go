@@ -95,7 +95,6 @@ func TestARevokedLinkGivesWayToOneThatWasNeverTried(t *testing.T) {
 func TestAnOlderSessionHasItsLastCallWhileTheNextHasYetToStart(t *testing.T) {
 	testkit.Slow(t)
 	seeds(t, "clean,block-udp=true", func(t *testing.T, w *world) time.Duration {
-		w.open = "P2.resumes" // the checker takes the new account's session for the old one's end
 		f := w.busy()
 		w.fault("blackout for=298s")
 		w.Run(w.between(10*second, 40*second))
@@ -111,13 +110,10 @@ func TestAnOlderSessionHasItsLastCallWhileTheNextHasYetToStart(t *testing.T) {
 
 func TestAStopGivesNoVerdictOnALink(t *testing.T) {
 	w := newWorld(t, "clean", 1)
-	w.open = "P2.streams" // the checker is not told of the stop, which resets the stream
 	w.busy()
 	w.fault("blackout for=10s")
 	w.relink(true)
-	w.Pilot.Stop(w.Clock())
-	w.Drive()
-	w.until(30*second, "stop", w.Pilot.Done)
+	w.Stop()
 	if given, err := w.Pilot.InviteVerdict(); given {
 		t.Errorf("no exit has heard of the link, and the verdict is %v", err)
 	}

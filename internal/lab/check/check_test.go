@@ -92,6 +92,13 @@ func (s story) oldSessionExpires(expired, reset float64) {
 	delete(s, "open 9") // or the wait is a stall
 }
 
+// relinkInBlackout gives the client another account in the short blackout. The resume is then an old session's.
+func (s story) relinkInBlackout() {
+	s.event("relink", 320, history.Event{Name: evRelays, Reason: "new link"})
+	s.event("second session", 595.9, history.Event{Name: evStarted, Exit: 3})
+	s["resumed"].Event.Draining = true
+}
+
 // failoverAfterSleep has the client sleep from 1602 s, and log a failover when it wakes.
 // Its exit was paused for 3 s from the given time.
 func (s story) failoverAfterSleep(paused float64) {
@@ -419,6 +426,9 @@ var doctored = []struct {
 		s["failover"].Event.Name = evLost
 	}},
 	{"a session lost by an exit that crashed before it had it", p2Resumes, func(s story) { s.lostAfterSleep(1600) }},
+	{"a former account's session that never resumes", p2Resumes, func(s story) { s.relinkInBlackout(); delete(s, "resumed") }},
+	{"a former account's session that is lost", p2Resumes, func(s story) { s.relinkInBlackout(); s["resumed"].Event.Name = evLost }},
+	{"a session that is replaced while an older one resumes", p2Resumes, func(s story) { s.relinkInBlackout(); delete(s, "relink") }},
 	{"a resume that resets a stream", p2Streams, func(s story) {
 		s.stream("third", "fetch", 299, 596, history.Reset)
 		s.event("third reset", 596, history.Event{Name: evReset, DownDelivered: 5000})
@@ -622,6 +632,7 @@ func TestEachDoctoredHistoryBreaksItsOwnClauseOnly(t *testing.T) {
 
 func TestWhatThePromisesAllowPasses(t *testing.T) {
 	for name, change := range map[string]func(s story){
+		"a former account's session that resumes after the next has started": story.relinkInBlackout,
 		"a hold that ends within 3 s": func(s story) {
 			s.flow("hold", 100, 1, history.FlowFreeze)
 			s.flow("release", 102, 1, history.FlowThaw)

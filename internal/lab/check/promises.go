@@ -162,5 +162,6 @@ const (
 	evDraining  = "exit_draining"
 	evStandby   = "standby_changed"
 	evNoStandby = "standby_lost"
+	evRelays    = "relays_updated"
 	evReset     = "stream_reset"
 )

@@ -32,7 +32,7 @@ func (c *client) outages() (list []outage) {
 		case evStarted, evResumed, evFailover, evExpired, evLost:
 			_, revoked := overlapping(c.revoked, r.Time, r.Time)
 			if alive.Event != nil && !c.killed(alive.Time, r.Time) && !revoked {
-				if o, ok := c.outageBefore(r, alive, waiting); ok {
+				if o, ok := c.outageBefore(c.fate(alive, waiting, r), alive, waiting); ok {
 					list = append(list, c.withSleep(o, alive))
 				}
 			}
@@ -43,6 +43,25 @@ func (c *client) outages() (list []outage) {
 		}
 	}
 	return list
+}
+
+// fate returns the event that says what became of a session that waited. That is the next one, unless
+// a link to another account has begun a second session, beside which the first goes on as an old one.
+func (c *client) fate(alive, waiting, next record) record {
+	if next.Event.Name != evStarted || waiting.Event == nil {
+		return next
+	}
+	since := between(c.events, alive.Time, next.Time)
+	i := slices.IndexFunc(since, func(r record) bool { return r.Event.Name == evRelays && r.Event.Reason == "new link" })
+	if i < 0 {
+		return next
+	}
+	for _, r := range between(c.oldEvents, since[i].Time, never) {
+		if r.Event.Name == evResumed || slices.Contains(sessionEnds, r.Event.Name) {
+			return r
+		}
+	}
+	return next
 }
 
 func (c *client) outageBefore(end, alive, waiting record) (outage, bool) {

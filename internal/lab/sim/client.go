@@ -93,6 +93,9 @@ func (c *client) start(unreadable bool) {
 	r.drive()
 }
 
+// Stop ends the client in order, and runs the world until it has.
+func (s *Stage) Stop() { s.client.stop() }
+
 func (c *client) stop() {
 	r := c.run
 	c.w.record(history.Record{Client: c.name, Fault: new(c.fault(history.Kill))})
