@@ -43,14 +43,14 @@ func startTrial(t *testing.T, attach testbed.Attachment, exits int, mix load.Mix
 func startTrialOf(t *testing.T, profile string, mix load.Mix, cfg testbed.Config) *trial {
 	t.Parallel()
 	bed, client := bedtest.Start(t, profile, cfg)
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-	t.Cleanup(cancel)
-	r := &trial{T: t, ctx: ctx, bed: bed, client: client, user: client.User()}
+	r := &trial{T: t, bed: bed, client: client, user: client.User()}
 	r.user.Overtime = load.DefaultTimeout // for the requests that are under way at the end
+	r.allow(2 * time.Minute)
 	r.await(report.StandbyChanged, 1)
 	r.awaitFullPool()
 
-	loadCtx, stop := context.WithCancel(ctx)
+	r.allow(2 * time.Minute)
+	loadCtx, stop := context.WithCancel(r.ctx)
 	var wg sync.WaitGroup
 	wg.Go(func() { r.user.Run(loadCtx, mix, time.Hour, 1) })
 	r.stop = func() { stop(); wg.Wait() }
@@ -61,18 +61,35 @@ func startTrialOf(t *testing.T, profile string, mix load.Mix, cfg testbed.Config
 	return r
 }
 
-// awaitFullPool waits for four carriers. An idle client takes a machine's stalls for a queue,
-// and dials no spare behind one. So one that is late is given something to carry.
+// allow sets the deadline of the waits that follow.
+func (r *trial) allow(d time.Duration) {
+	ctx, cancel := context.WithTimeout(r.Context(), d)
+	r.Cleanup(cancel)
+	r.ctx = ctx
+}
+
+// awaitFullPool waits for the idle client to have four carriers. If they are late on a machine that
+// was seen to stall, that is a known failure, and the client is given something to carry.
 func (r *trial) awaitFullPool() {
 	r.Helper()
-	began := time.Now()
-	r.until("four carriers", func() bool {
-		full := len(r.events(report.CarrierUp)) >= 4
-		if !full && time.Since(began) > testkit.Patience {
-			r.must(r.client.User().Download(r.ctx, 32<<10))
+	const queue = 25 * time.Millisecond // a client that has seen one believes in it down to this
+	full := func() bool { return len(r.events(report.CarrierUp)) >= 4 }
+	began, stall := time.Now(), time.Duration(0)
+	for !full() && (stall < queue || time.Since(began) < testkit.Patience) {
+		if r.ctx.Err() != nil {
+			r.Fatal("the idle client did not fill its pool")
 		}
-		return full
-	})
+		due := time.Now().Add(queue)
+		time.Sleep(queue)
+		stall = max(stall, time.Since(due))
+	}
+	if !full() {
+		testkit.KnownFailure(r, "an idle client takes its machine's stalls for a queue, and dials fewer spares", fmt.Sprint("its spares were late, with stalls of up to ", stall))
+	}
+	for !full() {
+		r.must(r.client.User().Download(r.ctx, 32<<10))
+		r.must(r.ctx.Err())
+	}
 }
 
 func (r *trial) must(err error) {
@@ -454,10 +471,7 @@ func TestPartitionThatSparesOneUnusedRelayOfAQuietPrimary(t *testing.T) {
 	r := startTrialOf(t, "clean", load.Mix{}, manyRelays)
 	r.uploads()
 	time.Sleep(time.Minute) // the session falls idle, and its first dials no longer count
-	// The trial's own time may be up by now, if its spares had to wait a minute for the allowance of dials.
-	ctx, cancel := context.WithTimeout(t.Context(), 45*time.Second)
-	defer cancel()
-	r.ctx = ctx
+	r.allow(45 * time.Second)
 	r.recovers(r.spareOneUnusedRelay, 30*time.Second)
 	r.uploads()
 	r.verdict(0, 0)

@@ -1,0 +1,18 @@
+# An idle client on a machine that stalls stays short of spares
+
+**Found by** a model that [restored loosened tests](../loosened-tests-restored.md). The failover trials had met it, and had avoided it by giving the client traffic.
+
+**How it shows.** In the simulator a new, idle client on `lossy` was stopped for half of the time.
+
+| Longest stop | Time to four carriers |
+|---|---|
+| None, 2,000 seeds | 3.4 s at the median. Four took over 20 s, and the worst 73. |
+| 48 ms, 60 seeds | 3.5 s at the median, and 5 at worst |
+| 150 ms | 23 s at the median, and 134 at worst |
+| 300 or 500 ms | 57 of 60 had fewer after 200 s. |
+
+**Cause.** A session that carries almost nothing takes a delay of 100 ms on every carrier for a shared queue (`session/congestion.go`). With two carriers it then dials no more, since a new one would share the queue (`dialer/spare.go`). A stall delays every pong in the same way.
+
+**Not fixed, and no fix was tried.** The rule protects a crowd behind one full link. To tell the two apart, the client would need the kernel's time of each pong's arrival.
+
+**Test.** `TestAnIdleClientFillsItsPoolOnAMachineThatStalls` is expected to fail.
