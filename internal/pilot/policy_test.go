@@ -1,6 +1,7 @@
 package pilot_test
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 	"strings"
@@ -19,6 +20,14 @@ import (
 // scorecard, and says in what share of its runs the worst sample may pass a limit.
 func TestPolicies(t *testing.T) {
 	testkit.Slow(t)
+	// These rows should miss less often than they do. That is a known failure, up to the share that their case allows.
+	goals := map[string]struct {
+		misses float64
+		issue  string
+	}{
+		"tcp-reset":  {0.25, "at 30% loss with UDP blocked, a reset in a client's first minute often stalls streams for over 12 s"},
+		"chat-saver": {0, "at 30% loss, a chat can cost over 1.5 MB an hour with --save-data"},
+	}
 	for _, c := range []struct {
 		row     string
 		measure sim.Measure
@@ -35,11 +44,12 @@ func TestPolicies(t *testing.T) {
 		{"route", sim.Stall, 3, 12, 0.1},
 		{"dead-uplink", sim.Stall, 5, 12, 0.2},
 		{"late-route", sim.Recovery, 3, 12, 0.1},
-		{"tcp-reset", sim.Stall, 12, 480, 0.55}, // the sixth dial of a minute may not repeat its SYN
+		{"tcp-reset", sim.Stall, 12, 480, 0.38}, // 29% do, since the sixth dial of a minute may not repeat its SYN
 		{"tcp-reset", sim.Stall, 60, 40, 0.1},
 		{"throttled", sim.HalfRate, 20, 4, 0.25},
 		{"slow-link", sim.Dials, 0, 4, 0.25},
 		{"chat", sim.Data, 5.5, 4, 0},
+		{"chat-saver", sim.Data, 1.5, 40, 0.55}, // 25% do
 		{"chat-saver", sim.Data, 1.7, 4, 0},
 	} {
 		t.Run(c.row, func(t *testing.T) {
@@ -66,8 +76,11 @@ func TestPolicies(t *testing.T) {
 				}
 				return stood
 			})
+			what := fmt.Sprintf("%s was over %v in %d runs of %d", c.measure, c.limit, len(missed), seeds)
 			if float64(len(missed)) > c.misses*float64(seeds) {
-				t.Errorf("%s was over %v in %d runs of %d: %.2f", c.measure, c.limit, len(missed), seeds, missed)
+				t.Errorf("%s: %.2f", what, missed)
+			} else if goal, ok := goals[c.row]; ok && float64(len(missed)) > goal.misses*float64(seeds) {
+				testkit.KnownFailure(t, goal.issue, what)
 			}
 		})
 	}
