@@ -16,6 +16,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -38,7 +39,7 @@ func TestPrograms(t *testing.T) {
 			s := serveSite(t, bed.OriginHost, size)
 			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 			defer cancel()
-			v := visitor{ctx, client, s, profile == "hostile"}
+			v := visitor{ctx, client, s, bed}
 			var all sync.WaitGroup
 			for name, visit := range map[string]func(*testing.T){"curl": v.curl, "chromium": v.chromium, "git": v.git} {
 				all.Go(func() { t.Run(name, func(t *testing.T) { bedtest.Need(t, name); visit(t) }) })
@@ -112,7 +113,7 @@ type visitor struct {
 	ctx    context.Context
 	client *testbed.Client
 	*site
-	freezes bool // some relays do
+	bed *testbed.Bed
 }
 
 func (v visitor) run(t *testing.T, program string, args ...string) []byte {
@@ -157,12 +158,29 @@ func (v visitor) git(t *testing.T) {
 
 func (v visitor) chromium(t *testing.T) {
 	// Chromium gives a handshake 30 s. If all of the client's first relays freeze, P5 makes it wait for 60.
-	if v.freezes {
+	if !v.browse(t, time.After(20*time.Second)) {
+		testkit.KnownFailure(t, "a new client whose first relays all freeze waits out its minute", "Chromium had to start again")
 		testkit.Check(t, v.client.User().Download(v.ctx, 150_000)) // more than a minute's frozen carriers can bring
+		v.browse(t, nil)
 	}
+}
+
+// stranded reports whether the client has dialled at least three times, and reached only relays that the middlebox freezes.
+func (v visitor) stranded() bool {
+	ups := must(v.client.Events(report.CarrierUp))
+	for _, relay := range v.bed.Box.Stats().Relays {
+		if !relay.Freezes && slices.ContainsFunc(ups, func(up report.Event) bool { return up.Relay == relay.Addr.String() }) {
+			return false
+		}
+	}
+	return len(ups) > 0 && len(must(v.client.Events(report.Dial))) >= 3
+}
+
+// browse has a new browser load the page. It gives up, and reports false, only if the client is stranded at the review.
+func (v visitor) browse(t *testing.T, review <-chan time.Time) bool {
 	pin := sha256.Sum256(v.secure.Certificate().RawSubjectPublicKeyInfo)
 	// Not t.TempDir: the browser's child processes write here until the network closes.
-	home := filepath.Join(filepath.Dir(v.client.StateDir), "chromium")
+	home := must(os.MkdirTemp(filepath.Dir(v.client.StateDir), "chromium"))
 	temp := must(os.MkdirTemp("", "chromium")) // short enough for a socket's path
 	defer os.RemoveAll(temp)
 	args := strings.Fields(`--headless --disable-gpu --no-first-run --disable-background-networking
@@ -179,14 +197,22 @@ func (v visitor) chromium(t *testing.T) {
 	cmd.Env = []string{"PATH=" + os.Getenv("PATH"), "HOME=" + home, "TMPDIR=" + temp}
 	browser := must(v.client.Host.Spawn("chromium", cmd))
 	defer browser.Kill()
-	select {
-	case got := <-v.reports:
-		if want := fmt.Sprintf("%x", sha256.Sum256(v.file)); got != want {
-			t.Errorf("the page computed %s, want %s", got, want)
+	for {
+		select {
+		case <-review:
+			if v.stranded() {
+				return false
+			}
+			continue
+		case got := <-v.reports:
+			if want := fmt.Sprintf("%x", sha256.Sum256(v.file)); got != want {
+				t.Errorf("the page computed %s, want %s", got, want)
+			}
+		case <-browser.Done():
+			t.Errorf("the browser ended:\n%s", browser.Tail())
+		case <-v.ctx.Done():
+			t.Errorf("the page never reported:\n%s", browser.Tail())
 		}
-	case <-browser.Done():
-		t.Errorf("the browser ended:\n%s", browser.Tail())
-	case <-v.ctx.Done():
-		t.Errorf("the page never reported:\n%s", browser.Tail())
+		return true
 	}
 }
