@@ -20,6 +20,8 @@
 | `TestACancelledDownloadStatesWhatItsProgramGot` | 2 of 10 | It took `SO_RCVBUF` for the most that a socket can hold. The socket held 131,555 bytes with a buffer of 131,072, and the event rightly said so | The socket hears nothing more once its bytes are counted, and the event must give exactly that count. 0 of 60 since |
 | `TestExpiryStatesOffsetsAndFreesEverything` | Found by reading | The exit's pulse could undo the test's jump in time, which then passed for a pause | The time of the last pulse never goes back |
 | `TestAnIdleStreamsWindowIsHonouredWhenTheReserveIsOutToo` | 2 of 30 | One deadline of 20 s covered a download of 8 MiB, which only sets the scene for it and two other tests | Each read has its own |
+| The same, which is expected to fail | It passed or skipped in 13 of 20 runs under the race detector | The kernel enlarges a buffer only for a fast reader. The bug showed in every run with a window over the idle buffer's 128 KiB, and in no other. Its two neighbours were as empty then | The set-up has the kernel enlarge the buffer. It has failed as expected in 40 of 40 since |
+| `TestABufferThatGoesOnStretchingUnpaidIsPinnedUntilItIsRead` | 1 of 8 | It slept for a second in place of waiting for the exit's socket, and panicked when there was none | It waits for the socket |
 | `TestAHoldEndsAtItsFirstUseAfterASeizure` | 1 of 2 | The seized exit heard of its retirement and rightly ended, which the bed took for a crash | The test tells the bed of that end |
 | The end-to-end package, as root on two cores | Always | It passed Go's limit of ten minutes. Tests with subtests ran one after another | They run together, and the slowest are for CI |
 
