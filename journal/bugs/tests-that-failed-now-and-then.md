@@ -21,7 +21,7 @@
 | `TestExpiryStatesOffsetsAndFreesEverything` | Found by reading | The exit's pulse could undo the test's jump in time, which then passed for a pause | The time of the last pulse never goes back |
 | `TestAnIdleStreamsWindowIsHonouredWhenTheReserveIsOutToo` | 2 of 30 | One deadline of 20 s covered a download of 8 MiB, which only sets the scene for it and two other tests | Each read has its own |
 | The same, which is expected to fail | It passed or skipped in 13 of 20 runs under the race detector | The kernel enlarges a buffer only for a fast reader. The bug showed in every run with a window over the idle buffer's 128 KiB, and in no other. Its two neighbours were as empty then | The set-up has the kernel enlarge the buffer. It has failed as expected in 40 of 40 since |
-| `TestABufferThatGoesOnStretchingUnpaidIsPinnedUntilItIsRead` | 1 of 8 | It slept for a second in place of waiting for the exit's socket, and panicked when there was none | It waits for the socket |
+| `TestABufferThatGoesOnStretchingUnpaidIsPinnedUntilItIsRead` | 1 of 8 | It slept for a second in place of waiting for the exit's socket, and panicked when there was none. `TestAReplyThatWaitedOutAPauseIsDropped` was holding up the loop that they share: connections stood for 0.9 s in three runs of three beside it, and none of 18,000 without it | It waits for the socket, and that test runs alone |
 | `TestAHoldEndsAtItsFirstUseAfterASeizure` | 1 of 2 | The seized exit heard of its retirement and rightly ended, which the bed took for a crash | The test tells the bed of that end |
 | The end-to-end package, as root on two cores | Always | It passed Go's limit of ten minutes. Tests with subtests ran one after another | They run together, and the slowest are for CI |
 

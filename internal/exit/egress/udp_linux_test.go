@@ -51,9 +51,9 @@ func TestPortsThatTheSystemWithholdsAreNotUsed(t *testing.T) {
 	}
 }
 
+// The pause holds up the loop that all these tests share, so no other may run beside it.
 func TestAReplyThatWaitedOutAPauseIsDropped(t *testing.T) {
 	testkit.Slow(t)
-	t.Parallel()
 	peer := listenUDP(t)
 	c := place(t, withPorts(t, 4), 1, peer)
 	pause := func(d time.Duration) {
