@@ -5,9 +5,11 @@ import (
 
 	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/dial"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/pilot/joiner"
+	"larchway.example/larchway/internal/pilot/pool"
 	"larchway.example/larchway/internal/session"
 )
 
@@ -41,6 +43,15 @@ func (p host) Carriers(Time) []joiner.Carrier {
 
 func (p host) Conditions(Time) joiner.Conditions {
 	return joiner.Conditions{Lossy: p.pool.Lossy(), Congested: p.pool.Congested, AllFreeze: p.history.AllFreeze()}
+}
+
+func (p host) MayDial(by Time) bool {
+	return p.pool.Budget.Certain().Free(by) > 0 || p.pool.Any(func(c *pool.Carrier) bool { return c.State == pool.Dialing })
+}
+
+func (p host) Froze(now Time, relay fleet.Relay) bool {
+	e := p.history.Record.Lookup(now, relay.Addr)
+	return e != nil && e.Outcome == dial.Froze
 }
 
 func (p host) Ping(now Time, on CarrierID)          { p.pool.Ping(now, p.link(on).Carrier) }

@@ -1,10 +1,15 @@
 # Streams waited 17 s because both ways round a partition froze
 
-**Found by** a developer, a model, in a sweep of 1,250 new seeds: `lab sim failover --seed 730000213`. It is open, and no fix was tried.
+**Found by** a developer, a model, in sweeps of new seeds: `lab sim failover --seed 730000213`, and 910069, where they waited 22 s.
 
-Ten seconds after a client's start, its primary was cut off from most relays. The client spent its fifth and sixth dials on two that still reached it, and the censor froze both.
-It then waited nine seconds more before it failed over. It could perhaps do so as soon as its last detour has frozen, at the price of resetting its streams.
+**How it showed.** A client's primary was cut off from most relays. The client spent its last two dials on relays that still reached it, and the censor froze both. It then waited nine seconds more before it failed over.
 
-The sweep's other two failures were late dials of kinds that are known issues: after a restart (`censor`, 730000115), and after a change of address in an outage (`outage`, 730000084).
+**Cause.** Each detour brought a few packets from the primary, which ended the silence. The next silence gave the partition its whole 8 s again. The client also counted on a detour that it had seen freeze, or had no dial for.
 
-**Test.** `TestStreamsSoonMoveThoughEveryDetourFreezes` is expected to fail.
+**Fix.** The client remembers for how long each carrier's relay has been cut off, across silences. Once all have been for 8 s, and no lasting detour can be dialled in time, it fails over after 3.5 s of silence.
+
+**What failed.** We first did so only if there was no detour at all. A frozen carrier's relay counts as one again as soon as that carrier is judged, so nothing changed.
+
+**Cost.** In such a partition, a pause of the last detour resets streams after 3.5 s, and no longer after 8 s.
+
+**Test.** `TestStreamsSoonMoveThoughEveryDetourFreezes`. Both of its seeds were seen to fail without the fix.

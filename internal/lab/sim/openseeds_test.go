@@ -48,8 +48,8 @@ func TestNewStreamsMoveThoughANewSessionsExitRestartsBesideASilentOne(t *testing
 
 func TestStreamsSoonMoveThoughEveryDetourFreezes(t *testing.T) {
 	t.Parallel()
-	testkit.KnownIssue(t, `P3.reach`, "streams can wait over 15 s for a failover if the only relays that reach the primary freeze")
 	rerun(t, "failover", 730000213)
+	rerun(t, "failover", 910069) // there is one, and it could be dialled again
 }
 
 func TestAFailoverNeedsNoDialThoughTheCopyMovesMeanwhile(t *testing.T) {

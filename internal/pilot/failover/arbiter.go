@@ -102,6 +102,7 @@ type arbiter struct {
 	newRelays            int  // of those, how many were dialled during the silence
 	warned               bool // the standby has sent notice that it has lost the primary
 	way                  way  // what is left, by the primary's own word
+	deadEnd              bool // no lasting way can be had in time, and every relay has been cut off for waitIfUnreachable
 	willing              int  // how many answers in a row have come from a standby with CPU to spare
 }
 
@@ -226,6 +227,8 @@ func (a *arbiter) weighPartition(r reading, redial bool) (time.Duration, bool) {
 	switch {
 	case a.way == ownWay:
 		return waitIfAlive, r.time >= waitIfUnreachable // it may only await its turn, and a dial could replace it
+	case a.deadEnd && a.unreachable && a.condition != join.Isolated:
+		return redialIfAlive, false // a carrier that had only paused is back by then
 	case a.way == detour && a.unreachable:
 		wait = max(wait, redialIfAlive+detourTime)
 		return wait, a.vouched() && r.time < wait-detourTime

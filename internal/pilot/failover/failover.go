@@ -46,6 +46,10 @@ type Host interface {
 
 	// OnTrial reports whether no exit has yet accepted the account of a link that has replaced another.
 	OnTrial() bool
+	// MayDial reports whether a dial is under way, or the limit may allow one by then.
+	MayDial(by Time) bool
+	// Froze reports whether the last carrier to a relay did.
+	Froze(now Time, relay fleet.Relay) bool
 	// Ballot returns that of a Hello.
 	Ballot() []byte
 	// Terms returns the account as the link in use has it.

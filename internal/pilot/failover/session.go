@@ -62,6 +62,7 @@ type Session struct {
 	silence
 	holders
 	notice notice
+	cuts   cuts
 
 	draining  bool
 	relinked  bool // it drains only because the client has another account

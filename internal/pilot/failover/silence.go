@@ -306,6 +306,7 @@ func (m *Manager) HandleNoExit(now Time, on joiner.CarrierID, exit uint16) (prim
 		case exit == s.exit:
 			primary, s.doubted, s.noPrimary = true, true, now+noExitLife
 			s.hearRumour(now)
+			s.cuts.note(now, on, exit)
 			if !slices.Contains(s.unreachedOn, on) {
 				if s.unreachedOn = append(s.unreachedOn, on); s.ease > 0 {
 					s.Core.Probe(now) // a slow exit is asked too seldom for the other relays to have their say

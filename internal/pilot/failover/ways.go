@@ -45,6 +45,13 @@ func (s *Session) weighWays(now Time) {
 			}
 		}
 	}
+	s.deadEnd = (s.way == noWay || s.way == detour && !s.detourMayHelp(now)) && s.cuts.lasting(now, carriers)
+}
+
+// detourMayHelp reports whether one that is not known to freeze can be dialled before the primary's time is up.
+func (s *Session) detourMayHelp(now Time) bool {
+	lasts := func(r fleet.Relay) bool { return slices.Contains(s.ways.detours, r.ID) && !s.m.host.Froze(now, r) }
+	return slices.ContainsFunc(s.m.dir.Relays(), lasts) && s.m.host.MayDial(now+waitIfUnreachable)
 }
 
 // Detours returns the relays that are known to reach an exit which the present ones do not.
