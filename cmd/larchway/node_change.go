@@ -8,8 +8,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"larchway.example/larchway/internal/base/ctxtime"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
+	"larchway.example/larchway/internal/fleet/directory"
+	"larchway.example/larchway/internal/fleet/operator"
 )
 
 func nodeDrainCommand() *cobra.Command {
@@ -66,7 +69,8 @@ func nodeRetireCommand() *cobra.Command {
 		Long: `Withdraw a node for good: the others stop talking to it, and a relay's accounts
 learn a replacement. Use it for a server that is given up, lost or seized. Drain a
 healthy exit first. The command waits until other exits have the use that an exit
-holds, unless it was seized. The name and the address can be given to a new node.`,
+holds, and until its relays have heard of them, unless it was seized. The name and
+the address can be given to a new node.`,
 		Example: "  larchway node retire mynet --name r1",
 	}, func() fleet.State { return fleet.Retired })
 	seized := cmd.Flags().Bool("seized", false, "its keys are in the wrong hands, so the use that an exit has counted is void; it may be retired already")
@@ -90,13 +94,15 @@ holds, unless it was seized. The name and the address can be given to a new node
 func stateCommand(cmd *cobra.Command, wanted func() fleet.State) *cobra.Command {
 	name := cmd.Flags().String("name", "", "the node")
 	requireFlags(cmd, "name")
+	relaysListen := false
 	saveUse := func(cmd *cobra.Command, c contact) error {
 		if seized, _ := cmd.Flags().GetBool("seized"); seized || wanted() != fleet.Retired || !c.answered {
 			return nil
 		}
+		relaysListen = c.missed[*name] == nil && isExitWithRelays(cmd, *name)
 		return handOverUse(cmd, *name)
 	}
-	return publishingAfter(cmd, saveUse, func(cmd *cobra.Command, a *authority.Authority) error {
+	run := publishingAfter(cmd, saveUse, func(cmd *cobra.Command, a *authority.Authority) error {
 		written := writesMirror(a)
 		change := func() error { return a.SetState(*name, wanted()) }
 		if seized, _ := cmd.Flags().GetBool("seized"); seized { // only "node retire" has the flag
@@ -111,7 +117,28 @@ func stateCommand(cmd *cobra.Command, wanted func() fleet.State) *cobra.Command 
 			fmt.Fprintln(cmd.ErrOrStderr(), "Warning: no exit in service has a --mirror-dir now, so the mirrors will go stale. Give another one with \"larchway node set\".")
 		}
 		return nil
-	})
+	}).RunE
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		err := run(cmd, args)
+		if err == nil && relaysListen {
+			// A relay may know no other exit yet, and the operator may stop this one next.
+			ctxtime.Sleep(cmd.Context(), directory.NewsTime)
+		}
+		return err
+	}
+	return cmd
+}
+
+// isExitWithRelays reports whether a node is an exit, in a network where some relay runs.
+func isExitWithRelays(cmd *cobra.Command, name string) bool {
+	o, err := readFolder(cmd)
+	if err != nil {
+		return false // the change itself reports that
+	}
+	survey := o.Survey(cmd.Context())
+	health := survey.Health()
+	return slices.ContainsFunc(survey.Exits, func(e operator.ExitState) bool { return e.Name == name }) &&
+		slices.ContainsFunc(survey.Relays, func(r operator.RelayState) bool { return health.Runs(r.ID) })
 }
 
 func writesMirror(a *authority.Authority) bool {

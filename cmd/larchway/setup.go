@@ -200,10 +200,23 @@ func (r *setupRun) sign(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
+	var elsewhere operator.Health // of nodes that cannot be running on this server
+	if !r.server.HasNodes() {
+		o, err := readFolder(cmd)
+		if err != nil {
+			return err
+		}
+		elsewhere = o.Survey(r.server.FromOutside(cmd.Context())).Health()
+	}
 	err = inFolder(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
 		here, err := r.server.Nodes(a)
 		if err != nil {
 			return err
+		}
+		for _, n := range here {
+			if elsewhere.Runs(n.ID) {
+				return fmt.Errorf("another server runs %s at %s. Each server needs a public address of its own: give this one's with --addr", n.Name, r.server.Addr)
+			}
 		}
 		if len(here) == 0 && len(a.ExitRecords()) > 0 && !contact.answered {
 			return errors.New("no exit of the network answers, so none would admit this server. If your own address has changed, first run this for a server " +
@@ -228,13 +241,7 @@ func (r *setupRun) awaitNodes(cmd *cobra.Command) error {
 		return err
 	}
 	for end := time.Now().Add(time.Minute); ctxtime.Sleep(cmd.Context(), time.Second/4); {
-		survey, health := o.Survey(cmd.Context()), map[fleet.NodeID]string{}
-		for _, e := range survey.Exits {
-			health[e.ID] = e.Health
-		}
-		for _, relay := range survey.Relays {
-			health[relay.ID] = relay.Health
-		}
+		health := o.Survey(cmd.Context()).Health()
 		i := slices.IndexFunc(r.nodes, func(n setup.Node) bool { return health[n.ID] != operator.HealthOK && n.State == fleet.Active })
 		if i < 0 {
 			return nil

@@ -21,7 +21,7 @@ const ProxyVariable = "LARCHWAY_PROXY"
 
 type dialerKey netip.Addr
 
-// WithDialer returns a context in which the operator calls the exits at one IP address through dialer.
+// WithDialer returns a context in which the operator calls the exits at one IP address through dialer, or as usual if that is nil.
 func WithDialer(ctx context.Context, exits netip.Addr, dialer proxy.ContextDialer) context.Context {
 	return context.WithValue(ctx, dialerKey(exits), dialer)
 }

@@ -37,9 +37,14 @@ func For(exit netip.Addr, s *nodefile.Settings, records *ledger.Ledger) (rules R
 	}
 	// A file has the relays' settings but not their records, and an earlier release signed no settings.
 	admitted, open := map[fleet.Role]Rule{}, map[fleet.Role]bool{}
+	// A retired exit that comes back would serve by its old records until it hears of its retirement, at a control port.
+	var former Rule
 	consider := func(id fleet.NodeID, role fleet.Role, sources fleet.Sources) {
 		switch {
 		case records.Retired(id):
+			if role == fleet.RoleExit && !records.Seized(id) {
+				former = append(former, sources.Ranges...)
+			}
 		case sources.Known&fleet.FamilyOf(exit) == 0:
 			open[role], rules.Unplaced = true, append(rules.Unplaced, id)
 		default:
@@ -66,7 +71,7 @@ func For(exit netip.Addr, s *nodefile.Settings, records *ledger.Ledger) (rules R
 		rules.Mesh = slices.Concat(Localhost, exits)
 	}
 	if len(open) == 0 && len(s.OperatorFrom) > 0 {
-		rules.Control = slices.Concat(Localhost, exits, relays, s.OperatorFrom)
+		rules.Control = slices.Concat(Localhost, exits, former, relays, s.OperatorFrom)
 	}
 	return rules
 }

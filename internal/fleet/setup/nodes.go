@@ -62,8 +62,12 @@ func (s *Server) Nodes(a *authority.Authority) (here []*authority.Node, err erro
 		return nil, errors.New("the server has nodes of another network, or ones that were installed by hand. " +
 			"Give their network's folder with --net, or stop them and empty /etc/larchway")
 	}
+	atAddr := func(n *authority.Node) bool { return n.Addr.Addr() == s.Addr }
+	rightAddr := slices.ContainsFunc(a.InService(), atAddr)
 	for _, n := range a.InService() {
-		if onMachine := slices.Contains(n.MachineAddrs(), s.Addr); n.Addr.Addr() == s.Addr || onMachine && n.Role == fleet.RoleRelay {
+		// It may have been moved to another of the machine's addresses.
+		beside := rightAddr && s.facts.has("node", n.Name) && s.facts.has("address", n.Addr.Addr().String())
+		if onMachine := slices.Contains(n.MachineAddrs(), s.Addr); atAddr(n) || beside || onMachine && n.Role == fleet.RoleRelay {
 			here = append(here, n)
 		} else if onMachine || s.facts.has("node", n.Name) {
 			return nil, fmt.Errorf("the server runs %s at %s, and not at %s. If it still has that address, give it with --addr. "+

@@ -153,6 +153,14 @@ func (s *Server) WithLogin(ctx context.Context) context.Context {
 	return directory.WithDialer(ctx, s.Addr, s.inside)
 }
 
+// FromOutside undoes WithLogin, unless ssh goes through a proxy. A NAT may keep a server from calling its own public address.
+func (s *Server) FromOutside(ctx context.Context) context.Context {
+	if s.indirect {
+		return ctx
+	}
+	return directory.WithDialer(ctx, s.Addr, nil)
+}
+
 // CheckPorts calls TCP ports of the server from this computer, unless ssh or the operator's commands go through a proxy.
 func (s *Server) CheckPorts(ctx context.Context, ports []netip.AddrPort) error {
 	if s.indirect || os.Getenv(directory.ProxyVariable) != "" {

@@ -232,6 +232,25 @@ func TestWhatCannotWorkIsRefusedWithItsCause(t *testing.T) {
 	w.setUp("ada@" + first)
 }
 
+func TestAServerIsStillKnownAfterItsRelayHasMovedToItsOtherAddress(t *testing.T) {
+	w := newWorld(t)
+	testkit.Check(t, w.addServer(1, false).IP("addr add 11.22.1.3/24 dev eth0\n"))
+	w.setUp("ada@" + first)
+	w.must(bedtest.Binary(t), "node", "set", filepath.Join(w.folder, "larchway-net"), "--name", "r1", "--addr", "11.22.1.3:443", "--out", filepath.Join(w.folder, "r1.toml"))
+	link, _ := w.setUp("--upgrade ada@" + first)
+	w.connect(link)
+	w.fetch()
+}
+
+func TestAServerGetsNoKeysOfAnotherWithItsAddress(t *testing.T) {
+	w := newWorld(t)
+	w.addServer(1, false)
+	w.addServer(2, false)
+	w.setUp("ada@" + first)
+	w.refuses("--port 8443 --addr "+first+" ada@"+second, "another server runs e1")
+	w.onServer(second, "! ls /etc/larchway")
+}
+
 func TestTheAdviceCanBePasted(t *testing.T) {
 	w := newWorld(t)
 	w.addServer(1, false)
