@@ -14,7 +14,6 @@ We considered trusting the note if the other keepers were already down when it w
 What was used during a shorter absence can still be missing, as the last seconds of a crashed exit are.
 Issuing and deleting an account need no count, and go on (`pause-of-last-exit-stops-shop`).
 
-**Still open.** A tester of the fix, a model, got an old count from an exit that was cut off, and from two that came back together (`cut-off-keeper-loses-reset`).
-Neither can tell that from the death of the other keepers. To refuse then would stop renewals whenever one of two exits is down. `TestAKeeperThatWasCutOffVouchesForNoOldCount` is expected to fail.
-
 **Tests.** `TestAKeeperThatWasAwayVouchesForNoOldCount`, `TestAKeeperThatWasPausedVouchesOnlyOnceItHasCaughtUp`.
+
+That left [exits that were cut off, or came back together](a-keeper-that-was-cut-off.md).

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/directory"
 	"larchway.example/larchway/internal/fleet/usage"
 )
 
@@ -50,6 +51,29 @@ func (f usageFleet) Seized() (ids []fleet.NodeID) {
 		}
 	}
 	return ids
+}
+
+// CutOff is true while this exit reaches no majority of the exits, and most of the relays that it has heard are silent.
+// If only exits are silent they are taken to be down, since relays would bridge a cut.
+func (f usageFleet) CutOff() bool {
+	peers, reached := f.Peers(), 1
+	for _, p := range peers {
+		if p.Alive || f.directory.Bridged(p.ID) != nil {
+			reached++
+		}
+	}
+	if 2*reached > len(peers)+1 {
+		return false
+	}
+	heard, silent := 0, 0
+	for _, relay := range f.directory.Relays() {
+		if relay.Age < 3*directory.AnnounceInterval {
+			heard++
+		} else if !f.ledger.Retired(relay.ID) {
+			silent++
+		}
+	}
+	return silent > heard
 }
 
 func (f usageFleet) Call(ctx context.Context, exit fleet.NodeID, r *usage.Request) (*usage.Reply, error) {

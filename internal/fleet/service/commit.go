@@ -39,6 +39,12 @@ func (w *Work) Ask(id fleet.AccountID) {
 	w.job.needs = append(w.job.needs, id)
 }
 
+// Await is AskIfKnown, but gives keepers that have just started some seconds.
+func (w *Work) Await(id fleet.AccountID) {
+	w.AskIfKnown(id)
+	w.job.awaits = append(w.job.awaits, id)
+}
+
 // AskShares has Do return what each exit has counted of a use that is asked for.
 func (w *Work) AskShares(id fleet.AccountID) { w.split = append(w.split, id) }
 
@@ -54,6 +60,7 @@ type job struct {
 	run     func(*Work) error
 	ifRaced func(*Work) error
 	raced   bool
+	awaits  []fleet.AccountID
 	needs   []fleet.AccountID
 	sums    directory.Sums
 	err     error
@@ -190,7 +197,9 @@ func shareCells(tx *logdb.Tx, r *authority.Registrar) {
 func (s *Service) confirm(ctx context.Context, st state, order directory.Store, batch []*job) (directory.Sums, error) {
 	var needed []fleet.AccountID
 	for _, j := range batch {
-		needed = append(needed, j.needs...)
+		if needed = append(needed, j.needs...); !st.hasNoKeeper() {
+			needed = append(needed, j.awaits...)
+		}
 	}
 	sums, err := storeAtHalf(ctx, st.exits, order, needed)
 	if now, _ := s.current(); err == nil && (now.life != st.life || now.fault != nil) {

@@ -11,6 +11,7 @@ import (
 	"larchway.example/larchway/internal/base/ctxtime"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/directory"
+	"larchway.example/larchway/internal/fleet/usage/sheet"
 )
 
 const (
@@ -18,6 +19,8 @@ const (
 	keeperWait = 200 * time.Millisecond
 	// An exit gets up to maxMerged batches in one call. One that is maxQueued behind gets the rest from its peers.
 	maxMerged, maxQueued = 8, 64
+
+	checkEvery = 2 * time.Second
 )
 
 var (
@@ -33,6 +36,9 @@ type exit struct {
 	stop    context.CancelFunc
 	calling atomic.Int64          // when the call under way began, in Unix nanoseconds, or zero
 	fault   atomic.Pointer[error] // of the last call
+
+	keepsNone atomic.Bool // it vouched for no account's use when it was last asked
+	checked   time.Time   // when that was; guarded by evening
 
 	evening atomic.Bool
 	evenIn  atomic.Value // the life of the database in which that last got all that the exit had
@@ -88,6 +94,22 @@ func checkReach(exits []*exit) error {
 		return unavailable(tooFew(exits, cause))
 	}
 	return nil
+}
+
+// check finds out whether the exit can store, and whether it vouches for any use. It may answer other calls with a full disk.
+func (e *exit) check(ctx context.Context) error {
+	if e.fault.Load() == nil && !e.keepsNone.Load() && time.Since(e.checked) < checkEvery {
+		return nil
+	}
+	var order directory.Store
+	for id := range fleet.AccountID(sheet.Shards) { // one of each shard
+		order.Ask = append(order.Ask, id)
+	}
+	sums, err := e.Store(ctx, order)
+	if e.checked = time.Now(); err == nil {
+		e.keepsNone.Store(len(sums) == 0)
+	}
+	return err
 }
 
 func faults(exits []*exit) (n int, last error) {
@@ -162,7 +184,7 @@ func storeOnce(ctx context.Context, exits []*exit, order directory.Store) (direc
 		}
 		if 2*stored >= len(exits) && answered(1) && (answered(2) || patience == nil || !slices.ContainsFunc(awaited, (*exit).prompt)) {
 			return sums, nil
-		} else if len(awaited) == 0 {
+		} else if failing, _ := faults(awaited); failing == len(awaited) && 2*stored >= len(exits) {
 			return sums, errNoKeeper
 		}
 	}

@@ -29,11 +29,16 @@ func (s *Service) follow(ctx context.Context) {
 	for round := 0; round == 0 || ctxtime.Sleep(ctx, roundEvery); round++ {
 		st, _ := s.current()
 		st.fault = s.round(ctx, &st, round)
+		if slices.ContainsFunc(st.exits, func(e *exit) bool { return e.fault.Load() == nil && !e.keepsNone.Load() }) {
+			st.unkept = time.Time{}
+		} else if st.unkept.IsZero() {
+			st.unkept = time.Now()
+		}
 		s.mu.Lock()
 		close(s.changed)
 		s.state, s.changed = st, make(chan struct{})
 		s.mu.Unlock()
-		fault := s.Fault()
+		fault := s.Health()
 		if fault == nil && !serving {
 			s.log.Info("serving")
 		} else if fault != nil && ctx.Err() == nil && (serving || time.Now().After(remindAt)) {
@@ -189,8 +194,8 @@ func (s *Service) even(ctx context.Context, e *exit, life string) {
 		if err == nil {
 			e.evenIn.Store(life)
 		}
-		if err == nil && e.fault.Load() != nil { // it may answer, and yet have a full disk
-			_, err = e.Store(ctx, directory.Store{})
+		if err == nil {
+			err = e.check(ctx)
 		}
 		e.note(err)
 	})

@@ -7,16 +7,15 @@ import (
 	"slices"
 	"time"
 
-	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/usage/sheet"
 )
 
 // An exit that has just started, or has just become a shard's keeper, may lack any of its sheets. Its sums
 // then prove only that so much was used. It vouches for them once the other exits have given it what they had.
 // If the shard's other keepers are all down, its own disk will do, provided that it had been given all before
-// and has not been away since.
+// and has not been away since. Keepers that have all been away need every other keeper, since any may have served meanwhile.
 
-// longestAbsence allows for a restart. An exit that was stopped or paused for longer must be given all again.
+// longestAbsence allows for a restart. An exit that was stopped, paused or cut off for longer must be given all again.
 const longestAbsence = 8 * time.Second
 
 // A pass is one trip through the shards of which a peer is a target.
@@ -73,6 +72,7 @@ func (k *Keeper) isFilled(s sheet.Shard) bool {
 	if !v.keeps(k.self, s) {
 		h.filled.Store(false)
 		h.wasFilled.Store(false)
+		h.lapsed.Store(false)
 		return false
 	} else if h.filled.Load() {
 		return true
@@ -82,13 +82,60 @@ func (k *Keeper) isFilled(s sheet.Shard) bool {
 			return false
 		}
 	}
-	hasGiven := func(id fleet.NodeID) bool { return id != k.self && !v.peers[id].owes(v) }
-	if len(v.peers) > 0 && !h.wasFilled.Load() && !slices.ContainsFunc(v.keepers(s), hasGiven) {
+	if !h.wasFilled.Load() && !k.enoughHaveGiven(v, s) {
 		return false
 	}
 	h.filled.Store(len(v.peers) > 0) // one with an empty disk may have yet to hear of the others
 	h.wasFilled.Store(true)
+	h.lapsed.Store(false)
 	return true
+}
+
+// enoughHaveGiven reports whether the other keepers that have given all they had of a shard can have lacked nothing.
+// If none has ever been filled, the network is taken to be new.
+func (k *Keeper) enoughHaveGiven(v *view, s sheet.Shard) bool {
+	some, all, lapsed := false, true, k.holdings[s].lapsed.Load()
+	for _, id := range v.keepers(s) {
+		switch p := v.peers[id]; {
+		case p == nil:
+		case p.owes(v):
+			all = false
+		default:
+			doubts := p.doubts.Load()
+			if doubts == nil || !doubts.Unfilled.has(s) { // an earlier release tells of none
+				return true
+			}
+			some, lapsed = true, lapsed || doubts.Lapsed.has(s)
+		}
+	}
+	return all || some && !lapsed
+}
+
+// Doubts are the shards that an exit has not been given in full, and those of them that it had before an absence.
+type Doubts struct {
+	Unfilled shardBits `json:"unfilled"`
+	Lapsed   shardBits `json:"lapsed"`
+}
+
+func (k *Keeper) doubts() *Doubts {
+	d, away := new(Doubts), k.wasAway(k.config.Now())
+	for s := range sheet.Shard(sheet.Shards) {
+		h := &k.holdings[s]
+		filled := h.wasFilled.Load()
+		d.Unfilled.setIf(away || !filled, s)
+		d.Lapsed.setIf(away && filled || h.lapsed.Load(), s)
+	}
+	return d
+}
+
+// notePresent ends any absence. It needs the ticking.
+func (k *Keeper) notePresent(now time.Time) {
+	if k.wasAway(now) {
+		k.follow(true)
+		k.forgetFilled()
+		k.noteFilled() // before the disk can get the new time
+	}
+	k.ranAt.Store(now.UnixMilli())
 }
 
 // wasAway reports whether the exit may have missed counts since its last tick.
@@ -99,27 +146,36 @@ func (k *Keeper) wasAway(now time.Time) bool {
 // forgetFilled must follow a new epoch, in which every peer owes again.
 func (k *Keeper) forgetFilled() {
 	for s := range k.holdings {
-		k.holdings[s].filled.Store(false)
-		k.holdings[s].wasFilled.Store(false)
+		h := &k.holdings[s]
+		if h.filled.Store(false); h.wasFilled.Swap(false) {
+			h.lapsed.Store(true)
+		}
 	}
 }
 
-// filledNote has a bit for each shard that was filled.
+// filledNote has a bit for each shard that was filled, and then one for each that has lapsed.
 const filledNote = "filled"
 
 type shardBits [sheet.Shards / 8]byte
 
+func (b *shardBits) has(s sheet.Shard) bool { return b[s/8]>>(s%8)&1 != 0 }
+
+func (b *shardBits) setIf(set bool, s sheet.Shard) {
+	if set {
+		b[s/8] |= 1 << (s % 8)
+	}
+}
+
 // noteFilled brings every shard's marks up to date, and has them stored. It needs the ticking.
 func (k *Keeper) noteFilled() {
-	var bits shardBits
+	var bits [2]shardBits
 	for s := range sheet.Shard(sheet.Shards) {
-		if k.isFilled(s) || k.holdings[s].wasFilled.Load() {
-			bits[s/8] |= 1 << (s % 8)
-		}
+		bits[0].setIf(k.isFilled(s) || k.holdings[s].wasFilled.Load(), s)
+		bits[1].setIf(k.holdings[s].lapsed.Load(), s)
 	}
 	if bits != k.filled {
 		k.filled = bits
-		k.store.note(filledNote, bits[:])
+		k.store.note(filledNote, slices.Concat(bits[0][:], bits[1][:]))
 	}
 }
 
@@ -136,8 +192,9 @@ func (k *Keeper) loadFilled(note []byte) {
 	if at, _ := os.ReadFile(k.ranAtPath()); len(at) == 8 {
 		k.ranAt.Store(int64(binary.BigEndian.Uint64(at)))
 	}
-	copy(k.filled[:], note)
-	for s := range k.holdings {
-		k.holdings[s].wasFilled.Store(k.filled[s/8]>>(s%8)&1 != 0)
+	copy(k.filled[1][:], note[copy(k.filled[0][:], note):])
+	for s := range sheet.Shard(sheet.Shards) {
+		k.holdings[s].wasFilled.Store(k.filled[0].has(s))
+		k.holdings[s].lapsed.Store(k.filled[1].has(s))
 	}
 }

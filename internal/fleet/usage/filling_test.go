@@ -1,6 +1,7 @@
 package usage
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -111,10 +112,17 @@ func TestAKeeperThatWasPausedVouchesOnlyOnceItHasCaughtUp(t *testing.T) {
 	})
 }
 
-func TestAKeeperThatWasCutOffVouchesForNoOldCount(t *testing.T) {
-	testkit.KnownIssue(t, `it vouches for 0 bytes`, "an exit that was cut off gives its old count, if the account's other keepers go down before the cut ends")
+func TestAKeeperThatWasCutOffVouchesForNoOldCount(t *testing.T) { expectNoOldCountAfterACut(t, false) }
+
+func TestAKeeperThatWasCutOffWithHalfOfTheRelaysVouchesForNoOldCount(t *testing.T) {
+	testkit.KnownIssue(t, `it vouches for 0 bytes`, "an exit that was cut off together with half of the relays gives its old count, if the account's other keepers go down before the cut ends")
+	expectNoOldCountAfterACut(t, true)
+}
+
+func expectNoOldCountAfterACut(t *testing.T, keepsRelays bool) {
 	withFleet(t, 2, func(r *rig) {
 		settle()
+		r.locked(func() { r.keepsRelays = keepsRelays })
 		r.setCut(1, true)
 		r.exit(2).Count(ada.ID, 1000, 0)
 		time.Sleep(time.Minute)
@@ -123,6 +131,52 @@ func TestAKeeperThatWasCutOffVouchesForNoOldCount(t *testing.T) {
 		settle()
 		if sum, whole := r.exit(1).SumOf(ada.ID); whole && sum.Total != 1000 {
 			r.Errorf("it vouches for %d bytes", sum.Total)
+		}
+	})
+}
+
+func TestKeepersThatComeBackTogetherVouchForNoOldCount(t *testing.T) {
+	for _, wiped := range []bool{false, true} {
+		t.Run(fmt.Sprint("one is wiped: ", wiped), func(t *testing.T) {
+			withFleet(t, 3, func(r *rig) {
+				settle()
+				exits := r.all()
+				exits[0].crash()
+				exits[1].crash()
+				exits[2].Count(ada.ID, 1000, 0)
+				settle()
+				if exits[2].crash(); wiped {
+					exits[1].dir = r.TempDir()
+				}
+				for _, back := range []int{2, 2, 3} {
+					for _, e := range exits[:back] {
+						r.start(e.self, e.dir)
+					}
+					settle()
+					for _, e := range r.all() {
+						if sum, whole := e.SumOf(ada.ID); whole != (back == 3) || whole && sum.Total != 1000 {
+							r.Errorf("with %d back, exit %d has %d bytes, and vouches: %v", back, e.self, sum.Total, whole)
+						}
+						e.crash()
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestTheLastKeeperVouchesAfterAPauseInWhichNothingWasCounted(t *testing.T) {
+	testkit.KnownIssue(t, `it does not vouch`, "after a pause of an account's last running keeper, its use cannot be read until the others are back")
+	withFleet(t, 2, func(r *rig) {
+		settle()
+		r.exit(2).crash()
+		last := r.exit(1)
+		last.stop()
+		settle()
+		last.run()
+		settle()
+		if _, whole := last.SumOf(ada.ID); !whole {
+			r.Error("it does not vouch")
 		}
 	})
 }

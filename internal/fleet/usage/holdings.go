@@ -27,6 +27,8 @@ type holding struct {
 	sums sums
 	// filled is as vouches last found, and wasFilled may be from an earlier run.
 	filled, wasFilled atomic.Bool
+	// lapsed says that the shard was filled before an absence, and has not been since.
+	lapsed atomic.Bool
 }
 
 // A source is the sheets that are settled against each other.

@@ -48,6 +48,8 @@ type Fleet interface {
 	// Seized returns the retired exits whose counts are void.
 	Seized() []fleet.NodeID
 	Revoked(fleet.AccountID) bool
+	// CutOff reports whether this exit hears so little of the fleet that the rest may be serving without it.
+	CutOff() bool
 	// Call has another exit's Keeper Serve a request.
 	Call(ctx context.Context, exit fleet.NodeID, r *Request) (*Reply, error)
 }
@@ -85,10 +87,10 @@ type Keeper struct {
 	// leastRun is beyond every run of this exit that is known to be covered.
 	leastRun atomic.Uint64
 	migrated atomic.Bool  // earlier releases' files are dealt with
-	ranAt    atomic.Int64 // Unix milliseconds at the last tick, of this process or the one before
+	ranAt    atomic.Int64 // Unix milliseconds at the last tick at which it was not cut off, of this process or the one before
 
 	ticking  sync.Mutex // guards these four
-	filled   shardBits
+	filled   [2]shardBits
 	calendar calendar
 	ticked   time.Time
 	turn     sheet.Shard
@@ -247,13 +249,9 @@ func (k *Keeper) Run(ctx context.Context) {
 func (k *Keeper) advance() {
 	k.ticking.Lock()
 	defer k.ticking.Unlock()
-	now := k.config.Now()
-	if k.wasAway(now) {
-		k.follow(true)
-		k.forgetFilled()
-		k.noteFilled() // before the disk can get the new time
+	if !k.fleet.CutOff() {
+		k.notePresent(k.config.Now())
 	}
-	k.ranAt.Store(now.UnixMilli())
 	k.noteFilled() // first, so that a shard which stays here stays filled if the fleet has changed
 	k.follow(false)
 	k.followCalendar()
@@ -416,11 +414,13 @@ func (k *Keeper) catchUp(ctx context.Context) {
 }
 
 // handOver gives every peer that answers what it lacks, with no pause. It reports whether there is more to give.
-func (k *Keeper) handOver(ctx context.Context) bool {
+func (k *Keeper) handOver(ctx context.Context) bool { return k.hurryPeers(ctx, false) }
+
+func (k *Keeper) hurryPeers(ctx context.Context, evenDown bool) bool {
 	var all sync.WaitGroup
 	var unfinished atomic.Bool
 	for _, p := range k.view.Load().peers {
-		if !p.down() {
+		if !p.down() || evenDown {
 			all.Go(func() { unfinished.CompareAndSwap(false, p.hurry(ctx)) })
 		}
 	}

@@ -59,13 +59,14 @@ type peer struct {
 	wake chan struct{}
 	// term changes when the peer may have lost sheets, which voids the marks of earlier terms.
 	term      atomic.Uint32
-	termBegan atomic.Int64         // by the keeper's uptime
-	epoch     atomic.Uint64        // the peer's
-	greeted   atomic.Uint64        // the epoch of this exit that it has heard
-	filled    atomic.Uint64        // the epoch of this exit in which it last said that it had given all
-	gave      atomic.Pointer[pass] // the last in which it lacked nothing
-	dirty     atomic.Bool          // a pass is needed
-	failing   atomic.Int64         // the keeper's uptime at the first of the calls that have failed, or zero
+	termBegan atomic.Int64           // by the keeper's uptime
+	epoch     atomic.Uint64          // the peer's
+	greeted   atomic.Uint64          // the epoch of this exit that it has heard
+	filled    atomic.Uint64          // the epoch of this exit in which it last said that it had given all
+	doubts    atomic.Pointer[Doubts] // that it had then
+	gave      atomic.Pointer[pass]   // the last in which it lacked nothing
+	dirty     atomic.Bool            // a pass is needed
+	failing   atomic.Int64           // the keeper's uptime at the first of the calls that have failed, or zero
 
 	mu       sync.Mutex
 	asks     []fleet.AccountID
@@ -237,7 +238,7 @@ func (p *peer) exchange(ctx context.Context, hurried bool) (more, lacks bool, er
 
 // call needs the turn.
 func (p *peer) call(ctx context.Context, v *view, r *Request) (*Reply, error) {
-	r.Epoch = v.epoch
+	r.Epoch, r.Waits = v.epoch, p.owes(v)
 	began := p.k.uptime()
 	reply, err := p.k.fleet.Call(ctx, p.id, r)
 	if err != nil {
@@ -248,7 +249,8 @@ func (p *peer) call(ctx context.Context, v *view, r *Request) (*Reply, error) {
 	}
 	p.failing.Store(0)
 	p.greeted.Store(v.epoch)
-	if p.heardFrom(reply.Epoch); reply.GivenAll == v.fleetDigest() {
+	if p.heardFrom(reply.Epoch); reply.GivenAll == v.fleetDigest() && r.Waits {
+		p.doubts.Store(reply.Doubts)
 		p.filled.Store(v.epoch)
 	}
 	p.mu.Lock()

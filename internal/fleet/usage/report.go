@@ -60,16 +60,16 @@ func (k *Keeper) Publish(q *Query) Published {
 	return p
 }
 
-// handOverAll is handOver, but calls every peer, since in an idle fleet one can die unnoticed.
-// One that fails and has no stand-in yet leaves the work unfinished.
+// handOverAll is handOver, but calls every peer, since one can die or come back unnoticed.
+// That leaves the work unfinished, since the stand-ins then change.
 func (k *Keeper) handOverAll(ctx context.Context) (unfinished bool) {
 	v := k.view.Load()
 	for _, p := range v.peers {
 		p.greeted.Store(0)
 	}
-	unfinished = k.handOver(ctx)
+	unfinished = k.hurryPeers(ctx, true)
 	for id, p := range v.peers {
-		unfinished = unfinished || p.greeted.Load() == 0 && !slices.Contains(v.down, id)
+		unfinished = unfinished || (p.greeted.Load() == 0) != slices.Contains(v.down, id)
 	}
 	return unfinished
 }

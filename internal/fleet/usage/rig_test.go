@@ -36,6 +36,7 @@ type rig struct {
 	exits, seized []fleet.NodeID
 	running       map[fleet.NodeID]*exit
 	cut           map[fleet.NodeID]bool
+	keepsRelays   bool                           // an exit that is cut off has half of them on its side
 	skew          map[fleet.NodeID]time.Duration // of each one's clock from its start
 	revoked       fleet.AccountID
 	calls         int
@@ -201,6 +202,11 @@ func (w wire) Exits() (ids []fleet.NodeID) {
 func (w wire) Seized() (ids []fleet.NodeID) {
 	w.rig.locked(func() { ids = slices.Clone(w.rig.seized) })
 	return ids
+}
+
+func (w wire) CutOff() (cut bool) {
+	w.rig.locked(func() { cut = w.rig.cut[w.from] && !w.rig.keepsRelays })
+	return cut
 }
 
 func (w wire) Revoked(id fleet.AccountID) (revoked bool) {

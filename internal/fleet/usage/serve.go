@@ -12,6 +12,8 @@ import (
 // A Request is all that one exit has to say to another about use. Any part may be empty.
 type Request struct {
 	Epoch uint64 `json:"epoch"`
+	// Waits says that the caller has yet to hear that it has been given all.
+	Waits bool `json:"waits,omitempty"`
 	// Bundle is sheets to hold. Those of one shard and one origin come together.
 	Bundle
 	// Check asks what has become of other sheets, as shard (2) and id (8) each.
@@ -51,6 +53,8 @@ type Reply struct {
 	Informed bool  `json:"informed,omitempty"`
 	// GivenAll is the digest of the exits in service, once the caller has been given all that is here for it.
 	GivenAll uint64 `json:"given_all,omitempty"`
+	// Doubts comes with GivenAll, if the caller Waits.
+	Doubts *Doubts `json:"doubts,omitempty"`
 	// Bundle answers Fetch.
 	Bundle
 }
@@ -77,7 +81,9 @@ func (k *Keeper) Serve(caller fleet.NodeID, r *Request) (*Reply, error) {
 	reply := &Reply{Epoch: v.epoch, Clock: k.config.Now().Unix(), Period: period.From, Seized: len(v.seized), Seats: Seats{}, Informed: k.informed(v)}
 	if p := v.peers[caller]; p != nil {
 		p.heardFrom(r.Epoch)
-		reply.GivenAll = p.givenAll(v)
+		if reply.GivenAll = p.givenAll(v); reply.GivenAll != 0 && r.Waits {
+			reply.Doubts = k.doubts()
+		}
 	}
 	backlog, _ := k.store.status()
 	groups, err := k.unpack(r.Bundle)

@@ -78,3 +78,14 @@ func TestAStandInKeepsEarlierUseUntilTheKeepersAreBack(t *testing.T) {
 		}
 	})
 }
+
+func TestUseOutlivesARetirementJustAfterTheOtherExitIsBack(t *testing.T) {
+	withFleet(t, 2, func(r *rig) {
+		r.exit(2).crash()
+		r.exit(1).Count(ada.ID, 900, 0)
+		settle()
+		r.start(2, "")
+		r.retireInOrder(1)
+		r.expect(900, "after the retirement")
+	})
+}

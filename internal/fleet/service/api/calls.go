@@ -45,7 +45,11 @@ func (s *server) answer(c *call, f func(*service.Work) (authority.User, error)) 
 	var u authority.User
 	var r *authority.Registrar
 	sums, err := s.do(c.Context(), func(w *service.Work) (err error) {
-		if u, err = f(w); err == nil && !c.needsNoUse {
+		switch u, err = f(w); {
+		case err != nil || c.needsNoUse:
+		case c.isChange: // it has been made, whether or not the use can be shown
+			w.Await(u.ID)
+		default:
 			w.Ask(u.ID)
 		}
 		r = w.Registrar
@@ -58,7 +62,10 @@ func (s *server) answer(c *call, f func(*service.Work) (authority.User, error)) 
 }
 
 func (s *server) describeWhole(c *call, r *authority.Registrar, u authority.User, sums directory.Sums) *User {
-	out := Describe(r, u).WithUse(sums[u.ID].Sum)
+	out := Describe(r, u)
+	if sum, known := sums[u.ID]; known || c.needsNoUse {
+		out.WithUse(sum.Sum)
+	}
 	invite := r.InviteTo(u)
 	if invite != nil && s.cells != nil && u.InService(time.Now()) {
 		s.cells(c.Context(), invite, c.Method != http.MethodGet)
@@ -71,6 +78,7 @@ func (s *server) describeWhole(c *call, r *authority.Registrar, u authority.User
 
 // alter is answer for a call that changes something, in one step or more.
 func (s *server) alter(c *call, steps ...action) (*User, error) {
+	c.isChange = true
 	return s.answer(c, func(w *service.Work) (u authority.User, _ error) {
 		holders, err := w.Holders(c.username)
 		for i := 0; i < len(steps) && err == nil; i++ {

@@ -31,7 +31,7 @@ func (s *server) create(c *call) (any, error) {
 			return u, err
 		}
 		isRepeat := slices.ContainsFunc(holders, func(h authority.User) bool { return h.ID == u.ID })
-		c.needsNoUse = !isRepeat
+		c.isChange, c.needsNoUse = true, !isRepeat
 		yield := func(w *service.Work) (err error) {
 			yielded, err = yieldName(w.Registrar, u, isRepeat)
 			return err
