@@ -28,7 +28,7 @@ var operatorCommands = map[string]func() *cobra.Command{
 	"user list": userListCommand, "user invite": userInviteCommand, "user reinvite": userReinviteCommand, "user usage": userUsageCommand, "user reset": userResetCommand,
 	"fleet sync": fleetSyncCommand, "fleet status": fleetStatusCommand, "fleet monitor": fleetMonitorCommand,
 	"mirror add": mirrorAddCommand, "mirror remove": mirrorRemoveCommand, "fleet deny": fleetDenyCommand, "admin add": adminAddCommand,
-	"key add": keyAddCommand, "key revoke": keyRevokeCommand, "key list": keyListCommand,
+	"user replace-link": userReplaceLinkCommand, "key add": keyAddCommand, "key revoke": keyRevokeCommand, "key list": keyListCommand,
 }
 
 // A desk is where an operator types commands on the folder "net". In a command, ~ stands

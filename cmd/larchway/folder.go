@@ -209,10 +209,14 @@ func changeAndPublish(cmd *cobra.Command, ask errand, change folderWork) error {
 	if err == nil {
 		err = ask(cmd, contact)
 	}
+	signed := false
 	if err == nil {
-		err = inFolder(cmd, change)
+		err = inFolder(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
+			defer func() { signed = a.HasSigned() }()
+			return change(cmd, a)
+		})
 	}
-	if err != nil {
+	if err != nil && !signed {
 		if contact.ahead { // the change may be refused because a run that was killed has made it, and told nobody
 			warnOf(cmd, publish(cmd))
 		}
@@ -220,11 +224,12 @@ func changeAndPublish(cmd *cobra.Command, ask errand, change folderWork) error {
 	}
 	d := operator.Delivery{Missed: contact.missed}
 	if contact.answered { // one that comes up now must not be told before it is asked
-		if d, err = deliver(cmd, contact); err != nil {
-			return err
+		var failed error
+		if d, failed = deliver(cmd, contact); failed != nil {
+			return errors.Join(err, failed)
 		}
 	}
-	return reportDelivery(cmd, d)
+	return errors.Join(err, reportDelivery(cmd, d))
 }
 
 // A contact is the outcome of catchUp.

@@ -106,10 +106,13 @@ func inviteFlags(cmd *cobra.Command) func(*authority.Authority, *fleet.Invite) e
 			return nil
 		}
 		png, err := code.PNG(-8) // pixels a module
-		if err != nil {
-			return err
+		if err == nil {
+			err = statefile.Create(*pngPath, png)
 		}
-		return statefile.Create(*pngPath, png)
+		if err != nil {
+			return fmt.Errorf("the link is good, but its QR code was not written: %w", err)
+		}
+		return nil
 	}
 }
 

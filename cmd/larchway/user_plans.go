@@ -61,7 +61,12 @@ func extend(a *authority.Authority, users []authority.User, period string) error
 	if _, err := time.Parse(time.DateOnly, period[:min(len(period), len(time.DateOnly))]); err == nil || period == "" {
 		return errors.New("--extend takes a period, such as 30d or 3mo")
 	}
+	seen := map[fleet.AccountID]bool{}
 	for _, u := range users {
+		if seen[u.ID] {
+			return fmt.Errorf("the account %q is named twice: name it once, and give a second extension a command of its own", u.Name)
+		}
+		seen[u.ID] = true
 		from, err := u.ExtendsFrom(time.Now())
 		if err != nil {
 			return err
@@ -108,7 +113,7 @@ sessions of earlier links end. The new link works once the exits have been told.
 			return err
 		}
 		err = a.Batch(func() error {
-			if err := a.ReplaceLink(users[0]); err != nil {
+			if err := errors.Join(a.ReplaceLink(users[0]), a.CheckServed(users[0])); err != nil {
 				return err
 			}
 			u, err := a.User(users[0].ID)

@@ -9,6 +9,7 @@ import (
 
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
+	"larchway.example/larchway/internal/fleet/service/api"
 )
 
 var termNames = []string{"pool", "expires", "rate", "quota", "quota-period", "devices", "max-sessions"}
@@ -88,6 +89,9 @@ A client whose account had run out comes back by itself within about a minute.`,
 		edit, err := terms()
 		if err == nil {
 			err = a.Amend(users, edit)
+		}
+		for i := 0; i < len(users) && err == nil && cmd.Flags().Changed("expires"); i++ {
+			err = api.DropHold(&a.Registrar, users[i])
 		}
 		if err == nil && cmd.Flags().Changed("extend") {
 			err = extendOnce(cmd, a, at, users, *period)

@@ -40,7 +40,10 @@ func (a *Registrar) view(f func(*logdb.Tx) error) error { return a.transact(a.db
 
 func (a *Registrar) transact(run func(func(*logdb.Tx) error) error, f func(*logdb.Tx) error) error {
 	if a.batch == nil {
-		return run(f)
+		hadSigned := a.hasSigned
+		err := run(f)
+		a.hasSigned = hadSigned || a.hasSigned && err == nil
+		return err
 	}
 	if err := f(a.batch); a.batch.Err() == nil {
 		return err

@@ -26,11 +26,14 @@ func (a *Registrar) Enrol(name string, terms fleet.Account) (User, error) {
 // InviteTo returns an invite even to an account that has run out. It is nil if none could
 // ever work, or if only the root key can make the account's token and a has a delegated one.
 func (a *Registrar) InviteTo(u User) *fleet.Invite {
-	if u.Revoked || a.signer == nil && u.Link == (fleet.Link{}) || a.checkServed(a.rosterOf(), u.Account) != nil {
+	if u.Revoked || a.signer == nil && u.Link == (fleet.Link{}) || a.CheckServed(u) != nil {
 		return nil
 	}
 	return a.invite(a.rosterOf(), u.Account)
 }
+
+// CheckServed fails if no invite to an account could get it online.
+func (a *Registrar) CheckServed(u User) error { return a.checkServed(a.rosterOf(), u.Account) }
 
 // ReplaceLink ends every link to an account. Later invites work, and its terms and use stay.
 func (a *Registrar) ReplaceLink(u User) error {

@@ -146,10 +146,19 @@ func endHold(r *authority.Registrar, u authority.User, used uint64) error {
 	if err != nil || !d.Hold.isOver(u, used) {
 		return err
 	} else if !u.Expires.IsZero() {
-		d.Hold = hold{}
-		return d.store(r, u)
+		return DropHold(r, u)
 	}
 	return (&change{Expire: d.Hold.expiry()}).apply(r, u)
+}
+
+// DropHold is for an account whose expiry has been set or lifted by a command.
+func DropHold(r *authority.Registrar, u authority.User) error {
+	d := detailsOf(r, u)
+	if d.Hold.Seconds == 0 {
+		return nil
+	}
+	d.Hold = hold{}
+	return d.store(r, u)
 }
 
 // lowerHold takes a seized exit's counts out of the use from before a hold, unless that has changed since it was read.
