@@ -1,6 +1,7 @@
 package device
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/rand/v2"
 	"net/netip"
@@ -51,5 +52,14 @@ func TestAShortGreetingOnPort53IsCarried(t *testing.T) {
 	}
 	if got := h.meaning(t, testkit.Must(dnsstub.ReadFramed(c, maxQuery))[2:]); got != "secret.test" {
 		t.Errorf("a query that came byte by byte led to %s", got)
+	}
+}
+
+func TestAQueryOverTCPWithADotInALabelIsALookUp(t *testing.T) {
+	h := start(t, netip.AddrPort{}, "block ads.test", func(s *Server) { record(s) })
+	c, q := h.dial(t, "tcp", "203.0.113.1", dnsPort), query(t, "dr-who.ads.test.", dnsmessage.TypeSRV)
+	testkit.Must(c.Write(dnsstub.Frame(bytes.Replace(q, []byte("dr-who"), []byte("dr.who"), 1))))
+	if head := testkit.Must(new(dnsmessage.Parser).Start(testkit.Must(dnsstub.ReadFramed(c, maxQuery))[2:])); head.RCode != dnsmessage.RCodeNameError {
+		t.Errorf("a blocked name got %v", head.RCode)
 	}
 }

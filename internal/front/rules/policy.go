@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -12,36 +13,39 @@ var errException = errors.New("it is an exception to the list; remove it, and gi
 var (
 	isClashRule  = regexp.MustCompile(`(?i)^(domain|ip-cidr)[-\w]*\s*,`).MatchString
 	clashNote    = regexp.MustCompile(`(;|//).*`)
-	isOption     = regexp.MustCompile(`(?i)^(no-resolve|extended-matching|pre-matching|force-remote-dns|src|.*=.*|)$`).MatchString
+	isOption     = regexp.MustCompile(`(?i)^(no-resolve|extended-matching|pre-matching|force-remote-dns|.*=.*|)$`).MatchString
+	meansSource  = regexp.MustCompile(`(?i)^src$`).MatchString
 	meansDirect  = regexp.MustCompile(`(?i)^direct$`).MatchString
 	meansProxy   = regexp.MustCompile(`(?i)^prox(y|ies)$`).MatchString
 	meansRefusal = regexp.MustCompile(`(?i)^reject`).MatchString
 )
 
-// policyOf returns where a Clash rule itself sends its site, if it says.
-func policyOf(rule string) string {
+// settingsOf returns what follows a Clash rule's pattern: its policy, if it has one, and its options.
+func settingsOf(rule string) (settings []string) {
 	if !isClashRule(rule) {
-		return ""
+		return nil
 	}
 	fields := strings.Split(clashNote.ReplaceAllString(rule, ""), ",")
 	if expression, ok := expressionIn(rule); ok { // which may have commas
 		fields = fields[min(strings.Count(expression, ","), len(fields)):]
 	}
 	for _, field := range fields[min(2, len(fields)):] {
-		if field = unquote(field); !isOption(field) {
-			return field
-		}
+		settings = append(settings, unquote(field))
 	}
-	return ""
+	return settings
 }
 
 // checkPolicy refuses a Clash rule that its author meant to fare otherwise than its list. Groups
 // of servers can have any name, so in a direct list it takes only two policies that differ.
 func (l *list) checkPolicy(rule string) error {
-	policy, earlier := policyOf(rule), l.policy
-	if policy == "" {
+	settings := settingsOf(rule)
+	if slices.ContainsFunc(settings, meansSource) {
+		return errors.New("it is for the senders in that range, and a rule can only name destinations; remove it")
+	}
+	if settings = slices.DeleteFunc(settings, isOption); len(settings) == 0 {
 		return nil
 	}
+	policy, earlier := settings[0], l.policy
 	l.policy = policy
 	passes := func(policy string) bool { return meansDirect(policy) || meansProxy(policy) }
 	switch {

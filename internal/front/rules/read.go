@@ -43,6 +43,7 @@ type list struct {
 	folder fs.FS
 	within []string // the lists through which this one was included, and itself
 	wanted []string // tags that an entry must have, or must lack if they begin with "-"
+	begun  bool     // it has had an entry
 	clash  bool     // it has shown itself to be a Clash rule set
 	policy string   // of the latest Clash rule that had one
 }
@@ -61,7 +62,8 @@ func (l list) read(r io.Reader) error {
 }
 
 func (l *list) add(line string) error {
-	s, action := l.set, l.action
+	s, action, isFirst := l.set, l.action, !l.begun
+	l.begun = true
 	if err := l.checkPolicy(unquote(line)); err != nil {
 		return err
 	}
@@ -76,6 +78,9 @@ func (l *list) add(line string) error {
 		return nil
 	}
 	entry := unquote(line)
+	if isFirst && action == Direct && slices.Contains(headings, strings.ToLower(entry)) {
+		return errors.New("it may be a heading, or a whole top-level domain; remove it, or put a dot before it")
+	}
 	if option, rest, ok := strings.Cut(entry, "=/"); ok && slices.Contains(dnsmasqOptions, option) {
 		return s.addDnsmasq(action, rest)
 	}
@@ -112,6 +117,9 @@ func (l *list) add(line string) error {
 	}
 	return s.add(action, strings.TrimSuffix(strings.TrimPrefix(entry, "||"), "^"))
 }
+
+// headings are the top-level domains that a spreadsheet may have above its sites.
+var headings = []string{"domains", "host", "link", "name", "network", "site", "website"}
 
 // cutNote removes what follows a semicolon. That begins a note in some lists, but a spreadsheet
 // puts it between columns. So the entry must plainly be one, and the note plainly not.

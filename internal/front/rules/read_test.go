@@ -161,7 +161,7 @@ func TestAClashRuleWithAnotherPolicyIsAnException(t *testing.T) {
 	}{
 		{Direct, "🚀 节点选择", "DIRECT", false}, {Direct, "Domestic", "[HK] Auto,no-resolve", false}, {Direct, "Proxies", "Proxies", false}, {Block, "DIRECT", "REJECT", false},
 		{Direct, "Domestic", "Domestic,no-resolve", true}, {Direct, "direct", "no-resolve", true}, {Direct, "DIRECT ; a note", "DIRECT", true},
-		{Direct, "PROXY,notification-text=hi", "src", false}, {Direct, "PROXY // why", "no-resolve", false}, {Direct, "DIRECT // one", "DIRECT,src // two", true},
+		{Direct, "PROXY,notification-text=hi", "no-resolve", false}, {Direct, "PROXY // why", "no-resolve", false}, {Direct, "DIRECT // one", "DIRECT,no-resolve // two", true},
 		{Block, "REJECT", "REJECT-DROP", true}, {Block, "DIRECT", "DIRECT", true}, {Tunnel, "Video", "Proxies", true},
 	} {
 		text := "- DOMAIN-SUFFIX,a.test," + c.first + "\n- IP-CIDR,192.0.2.0/24," + c.second
@@ -175,6 +175,25 @@ func TestARangeInTwoColumnsIsNotTakenForOneAddress(t *testing.T) {
 	for line, loads := range map[string]bool{"192.0.2.0 24": false, "2001:db8::,32": false, "192.0.2.0 3": true, "192.0.2.7 24": true} {
 		if err := new(Set).ReadList(Tunnel, strings.NewReader(line), nil); (err == nil) != loads {
 			t.Errorf("%s: %v", line, err)
+		}
+	}
+}
+
+func TestAClashRuleForSourcesIsNoRuleForDestinations(t *testing.T) {
+	for _, line := range []string{"IP-CIDR,0.0.0.0/0,DIRECT,src", "- 'IP-CIDR6,2001:db8::/32, no-resolve, src' // guests", "IP-CIDR,10.0.0.0/8,src"} {
+		if err := new(Set).ReadList(Direct, strings.NewReader("\n"+line), nil); err == nil || !strings.HasPrefix(err.Error(), "line 2: ") {
+			t.Errorf("%q: %v", line, err)
+		}
+	}
+}
+
+func TestAColumnsHeadingSendsNoTopLevelDomainDirect(t *testing.T) {
+	for text, loads := range map[string]bool{
+		"site\na.test": false, "# exported\n\"Website\"\na.test": false, "Host;\na.test": false, "network\n192.0.2.0/24": false,
+		"ir\nsite": true, ".site": true, "sites\na.test": true,
+	} {
+		if err := new(Set).ReadList(Direct, strings.NewReader(text), nil); (err == nil) != loads {
+			t.Errorf("%q: %v", text, err)
 		}
 	}
 }
