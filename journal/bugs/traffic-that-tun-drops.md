@@ -8,11 +8,9 @@
 
 **Cause.** Rules were overtaken only from priority 88, and a rule cannot jump backwards.
 
-**Fix.** Such a rule is overtaken from the priority before its own. A copy of it after our early rules still routes its local destinations. A rule of priority 0 cannot be overtaken.
-
-**Cost.** There are two more rules for each. An earlier release's `kill-switch off` leaves them behind after a crash; the jump then leads nowhere, and the copy repeats the user's own rule.
-
-**Tests.** `TestARuleAheadOfAllOursCutsNobodyOff` and `TestARuleAheadOfAllOursKeepsItsLocalRoutesAndEarlierProhibitions` failed without the fix.
+**An attempt, undone.** We overtook such a rule from the priority before its own, and kept its local destinations by a copy of it after our early rules. `TestARuleAheadOfAllOursCutsNobodyOff` passed.
+But the jump also passed over the administrator's other rules up to priority 88. A tester of that fix, a model, showed guests getting past a prohibition of the same priority, and past one that a `throw` route leads to (`tun-early-rule-skips-prohibition`).
+That is worse than being cut off, so the test is expected to fail again. `TestAProhibitionHoldsBesideARuleAheadOfAllOurs` failed with the attempt.
 
 ## A local host in a burst
 
@@ -27,7 +25,6 @@ No fix was built for these. Each drops traffic where the other choice would let 
 
 | Test | Why it stays |
 |---|---|
-| `TestGuestsWhoseRuleHasALastResortAreNotCutOff` | A rule that refuses the same guests next may mean that they are to use that one route or none |
 | `TestAPrivateRouteThatComesAfterACrashIsTaken` | We found nothing beyond [the four options](a-private-route-after-a-crash.md) |
 | `TestAPrivateSubnetThatIsRoutedByMarkIsReached` | Sparing marks [leaked, and was undone](what-the-fixes-of-lans-broke.md) |
 | `TestAGuestWithManyOldAddressesStillReachesNewOnes` | Its packets are those of a guest that guesses 40 times and is then right |

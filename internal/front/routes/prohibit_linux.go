@@ -78,25 +78,12 @@ func (r listedRule) destination() netip.Prefix {
 func (r listedRule) exception(landing uint32) listedRule {
 	r.head.Type, r.head.Table, r.attributes = unix.FR_ACT_GOTO, unix.RT_TABLE_UNSPEC, maps.Clone(r.attributes)
 	r.setNumber(unix.FRA_TABLE, unix.RT_TABLE_UNSPEC)
+	r.setNumber(unix.FRA_PRIORITY, exceptionPriority)
 	r.setNumber(unix.FRA_GOTO, landing)
-	return r.copyAt(exceptionPriority)
-}
-
-// firstCopyProtocol is the least protocol of the rules that we make from others'.
-const firstCopyProtocol = 192
-
-func (r listedRule) isCopy() bool {
-	protocol := r.attributes[unix.FRA_PROTOCOL]
-	return protocol != "" && protocol[0] >= firstCopyProtocol
-}
-
-func (r listedRule) copyAt(rank uint32) listedRule {
-	r.attributes = maps.Clone(r.attributes)
-	r.setNumber(unix.FRA_PRIORITY, rank)
 	// The kernel takes a rule for a duplicate of one that differs only by having more selectors, or by
-	// being inverted. It does compare their protocols, so those say both things.
+	// being inverted. It does compare their protocols, so those say both things, from 192 on.
 	selectors := byte(len(r.attributes)) + min(r.head.Tos, 1)
-	r.attributes[unix.FRA_PROTOCOL] = string([]byte{firstCopyProtocol | selectors<<1 | byte(min(r.head.Flags, 1))})
+	r.attributes[unix.FRA_PROTOCOL] = string([]byte{192 | selectors<<1 | byte(min(r.head.Flags, 1))})
 	return r
 }
 
@@ -132,7 +119,6 @@ func (f family) listRules() ([]listedRule, error) {
 		}
 		r := listedRule{head: nl.DeserializeRtMsg(m).RtMsg, attributes: map[uint16]string{}}
 		r.head.Flags &= unix.FIB_RULE_INVERT
-		r.setNumber(unix.FRA_PRIORITY, 0) // which the kernel leaves out
 		for _, a := range attributes {
 			if kind := a.Attr.Type; kind != unix.FRA_PAD && kind != unix.FRA_SUPPRESS_PREFIXLEN && kind != unix.FRA_SUPPRESS_IFGROUP {
 				r.attributes[kind] = string(a.Value)
