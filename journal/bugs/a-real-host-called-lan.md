@@ -1,6 +1,6 @@
 # A real host such as `nas.lan.corp.example` was not found
 
-**Found by** an independent tester of the clients, a model: `tun-local-label-host-not-found`. **It is fixed in part.**
+**Found by** an independent tester of the clients, a model: `tun-local-label-host-not-found`. **It is open.**
 
 **How it showed.** With `--tun` and the search domain `corp.example`, that name got NXDOMAIN, although the proxy port reached it.
 
@@ -8,11 +8,9 @@
 
 **An attempt that failed.** We asked the exit whether the name exists. That told its resolver of every local name that was searched for, so `tun-search-domain` failed, and it did not help beside a wildcard.
 
-**Fix.** A resolver that tries a name alone first has asked for `nas.lan` before it searches. If nobody has, and the name is tunnelled, the machine's own query is taken as it stands.
+**A second attempt, undone.** A resolver that tries a name alone first asks for `nas.lan` before it searches, so we took the machine's own tunnelled query as it stood if nobody had.
+A tester of that fix, a model, showed that a dnsmasq with `local=/lan/` answers the first try itself. A program that wanted `nas.lan` then reached a wildcard's host (`tun-local-name-searched-behind-forwarder`), which is worse than no answer.
 
-**Cost.** A guest with `ndots:5` that asks through a forwarder on the machine looks like the machine. Its search for a local name now reaches the exit's resolver, through the tunnel, and would find a wildcard.
+Behind such a forwarder, the search and the real host are the same query. A rule such as `--tunnel lan.corp.example` tells them apart.
 
-**Still open.** A guest may search first, and a direct look-up would show the provider any name that a page makes up. Both are still denied, unless a rule names `lan.corp.example`
-(`TestARealHostThatBeginsWithALocalNameExistsForGuestsAndDirectly`).
-
-**Test.** `TestARealHostThatBeginsWithALocalNameExists` failed without the fix.
+**Tests.** `TestARealHostThatBeginsWithALocalNameExists` is expected to fail. `TestASearchForALocalNameIsDeniedThoughItsFirstTryWasNotSeen` failed with the second attempt.

@@ -60,11 +60,7 @@ type suspect struct {
 
 func (r *Resolver) read(name string, guest bool) (result reading) {
 	action, hasRule := r.ruleFor(name)
-	if action == rules.Block {
-		return reading{denied: true}
-	}
-	if !hasRule && isLocal(name) {
-		r.setUnanswered(name, time.Now())
+	if action == rules.Block || !hasRule && isLocal(name) {
 		return reading{denied: true}
 	}
 	settings := r.settings()
@@ -72,7 +68,7 @@ func (r *Resolver) read(name string, guest bool) (result reading) {
 	for head, domain := range r.splits(name) {
 		// What follows a denied spelling is that one under a further domain, where a wildcard would be another host.
 		for _, listed := range settings.Search {
-			if strings.HasPrefix(domain+".", listed+".") && r.deniesUnder(head, listed, guest, settings) {
+			if strings.HasPrefix(domain+".", listed+".") && r.deniesUnder(head, listed, settings) {
 				return reading{denied: true}
 			}
 		}
@@ -115,16 +111,14 @@ func (r *Resolver) isRuledBeyond(name, domain string) bool {
 }
 
 // deniesUnder reports whether a head must not be found under a domain of the machine's own list.
-func (r *Resolver) deniesUnder(head, domain string, guest bool, settings dnsstub.Settings) bool {
+func (r *Resolver) deniesUnder(head, domain string, settings dnsstub.Settings) bool {
 	whole := head + "." + domain
 	wholeAction, _ := r.ruleFor(whole)
 	switch action, hasRule := r.ruleFor(head); {
 	case r.isRuledBeyond(whole, domain):
 		return false
-	case action == rules.Block, hasRule && settings.SearchesFirst(head):
+	case action == rules.Block, !hasRule && isLocal(head), hasRule && settings.SearchesFirst(head):
 		return true
-	case !hasRule && isLocal(head): // an office may call a part of its own domain "lan"
-		return wholeAction == rules.Direct || guest || settings.SearchesFirst(head) || r.isUnanswered(head)
 	default:
 		return action != rules.Direct && wholeAction == rules.Direct && (hasRule || isSite(head) || r.isUnanswered(head))
 	}
