@@ -10,6 +10,6 @@ The check of replies had the same mistake: it stopped at such a record, and pass
 **Fix.** The client reads such a dot in a question as a space, which no host's name has, and puts it back in its reply. In a reply it passes over a record that it cannot read, and checks the rest.
 If that record may hold an address, the name gets a stand-in, or the reply loses its additional records.
 
-**Cost.** A reply that loses its additional records also loses the answers that could not be read.
+**What it broke.** Such a reply was at first built anew, without the answers that could not be read. A tester of the fix, a model, found that (`tun-dotted-answer-vanishes`). Now only its last section is cut off.
 
 **Tests.** `TestAQueryWithADotInALabelMeetsTheRules` and `TestARecordWithADotInALabelHidesNoAddress` failed without the fix.

@@ -1,8 +1,10 @@
 package names
 
 import (
+	"errors"
 	"net/netip"
 	"slices"
+	"sort"
 	"strings"
 
 	"golang.org/x/net/dns/dnsmessage"
@@ -125,6 +127,16 @@ func (q *question) readSection(read func() (dnsmessage.Resource, error), skip fu
 			return records, skipped
 		}
 	}
+}
+
+// withoutAdditionals cuts off a message's last section. The parser does not tell where that begins, so the place is searched for.
+func withoutAdditionals(message []byte) []byte {
+	end := sort.Search(len(message), func(n int) bool {
+		var p dnsmessage.Parser
+		_, err := p.Start(message[:n])
+		return errors.Join(err, p.SkipAllQuestions(), p.SkipAllAnswers(), p.SkipAllAuthorities()) == nil
+	})
+	return slices.Concat(message[:headerLen-2], []byte{0, 0}, message[headerLen:end])
 }
 
 func addressesIn(record dnsmessage.ResourceBody) (addrs []netip.Addr) {

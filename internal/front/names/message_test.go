@@ -41,12 +41,13 @@ func TestARecordWithADotInALabelHidesNoAddress(t *testing.T) {
 		dnsmessage.TypeMX:  {Answers: record(site, &dnsmessage.MXResource{MX: odd}), Additionals: record(odd, address)},
 	} {
 		m.Response, m.Questions = true, []dnsmessage.Question{{Name: site, Type: kind, Class: dnsmessage.ClassINET}}
-		if bytes.Contains(r.Vet(dotted(testkit.Must(m.Pack()))), address.A[:]) {
+		vetted := r.Vet(dotted(testkit.Must(m.Pack())))
+		if bytes.Contains(vetted, address.A[:]) {
 			t.Errorf("a reply for %v takes a tunnelled name direct", kind)
 		}
 		m.Additionals = nil
-		if reply := dotted(testkit.Must(m.Pack())); kind != dnsmessage.TypeA && !bytes.Equal(r.Vet(reply), reply) {
-			t.Errorf("a reply for %v with no address was changed", kind)
+		if reply := dotted(testkit.Must(m.Pack())); kind != dnsmessage.TypeA && (!bytes.Equal(vetted, reply) || !bytes.Equal(r.Vet(reply), reply)) {
+			t.Errorf("a reply for %v has lost its answer", kind)
 		}
 	}
 }

@@ -46,10 +46,12 @@ func (r *Resolver) Vet(reply []byte) []byte {
 	}
 	_ = q.SkipAllAuthorities() // what follows then fails too
 	additionals, skipped := q.readSection(q.Additional, q.SkipAdditional)
-	reveals = reveals || skipped || slices.ContainsFunc(additionals, r.reveals)
 	// A cache keeps each link of a chain of aliases, and so would get around any one's rule.
 	if anyRule && isAlias || reveals {
 		return q.reply(q.head.RCode, records...)
+	}
+	if skipped || slices.ContainsFunc(additionals, r.reveals) {
+		return withoutAdditionals(reply)
 	}
 	return reply
 }
