@@ -63,6 +63,11 @@ func acknowledged(destination syscall.RawConn) func() bool {
 func TestTheRestOfAnUnpaidWindowMayComeLate(t *testing.T) {
 	const fast, first, rest = 16 << 20, 4 * usualReceive, usualReceive
 	f, c := pair(t, fast)
+	f.awaitConnection()
+	f.between(func() { // this enlarges the buffer, as the kernel does by itself only for a fast reader
+		testkit.Check(t, setOption(f.tcp.sock.polled, unix.SOL_SOCKET, unix.SO_RCVLOWAT, 4*first))
+		testkit.Check(t, setOption(f.tcp.sock.polled, unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1))
+	})
 	testkit.Must(c.Write(make([]byte, fast)))
 	f.await("the fast phase", func() bool { return f.room == 0 })
 	var offered int

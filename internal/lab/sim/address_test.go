@@ -158,11 +158,11 @@ func TestANewClientResumesWithinAMinuteOfAShortBlackout(t *testing.T) {
 
 func TestASessionResumesJustBeforeItsDeadline(t *testing.T) {
 	testkit.Slow(t)
-	resumeJustBeforeTheDeadline(t, 40, 1)
+	resumeJustBeforeTheDeadline(t, session.ResumeWindow-5*second, 40, 1)
 }
 
 // A leniency of 1 allows for the share of sessions whose every try is lost, and 0 for none.
-func resumeJustBeforeTheDeadline(t *testing.T, seeds int, leniency float64) {
+func resumeJustBeforeTheDeadline(t *testing.T, d time.Duration, seeds int, leniency float64) {
 	for name, c := range map[string]struct {
 		network string
 		moves   bool
@@ -175,7 +175,6 @@ func resumeJustBeforeTheDeadline(t *testing.T, seeds int, leniency float64) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := anyTime(c.network, []habit{steady}, func(w *world, k *client) {
-				const d = session.ResumeWindow - 5*second
 				if k.censor("blackout", "", d); c.moves {
 					w.schedule(w.between(5*second, d-time.Minute), k.move)
 				}
@@ -219,5 +218,6 @@ func TestEverySessionResumesJustBeforeItsDeadline(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
 	testkit.KnownIssue(t, `the session expired or found no relay`, "at 30% loss, up to 1% of sessions expire after an outage of 295 s, and more after 298 s, if relays are blocked too, or UDP is and the address changes")
-	resumeJustBeforeTheDeadline(t, 60, 0)
+	t.Run("295s", func(t *testing.T) { resumeJustBeforeTheDeadline(t, session.ResumeWindow-5*second, 60, 0) })
+	t.Run("300s", func(t *testing.T) { resumeJustBeforeTheDeadline(t, session.ResumeWindow, 16, 0) })
 }
