@@ -20,6 +20,7 @@ import (
 	"larchway.example/larchway/internal/base/ctxtime"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
+	"larchway.example/larchway/internal/fleet/directory"
 	"larchway.example/larchway/internal/fleet/operator"
 	"larchway.example/larchway/internal/fleet/setup"
 )
@@ -240,13 +241,20 @@ func (r *setupRun) awaitNodes(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	for end := time.Now().Add(time.Minute); ctxtime.Sleep(cmd.Context(), time.Second/4); {
+	restarted := map[fleet.NodeID]bool{}
+	for start := time.Now(); ctxtime.Sleep(cmd.Context(), time.Second/4); {
 		health := o.Survey(cmd.Context()).Health()
 		i := slices.IndexFunc(r.nodes, func(n setup.Node) bool { return health[n.ID] != operator.HealthOK && n.State == fleet.Active })
 		if i < 0 {
 			return nil
 		}
-		if n := r.nodes[i]; time.Now().After(end) {
+		n := r.nodes[i]
+		// A relay that was down while the exits were replaced finds the new ones only in its file.
+		if n.Role == fleet.RoleRelay && health[n.ID] == operator.HealthDown && time.Since(start) > 3*directory.NewsTime && !restarted[n.ID] {
+			_ = r.server.Restart(n) // if it stays down, its log says why
+			restarted[n.ID], start = true, time.Now()
+		}
+		if time.Since(start) > time.Minute {
 			return fmt.Errorf("after a minute, %s is still %s. See that no firewall closes the ports that \"larchway fleet status %s\" lists, or the two above each exit's, and run this again. "+
 				"Its log ends with %q", n.Name, health[n.ID], shellWord(r.net), r.server.LastWords(n))
 		}

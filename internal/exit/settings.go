@@ -9,7 +9,9 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"larchway.example/larchway/internal/base/ctxtime"
 	"larchway.example/larchway/internal/exit/egress"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/firewall"
@@ -28,6 +30,7 @@ type settings struct {
 	rulesFault  error
 	denials     denials
 	firstCaught atomic.Bool // the settings that came with the first catching up are in effect
+	listening   atomic.Bool // see listenForLaterExits
 }
 
 // current returns the node with the latest settings that it has heard, whereas x.node is as it started.
@@ -62,7 +65,11 @@ func (x *Exit) followSettings() {
 	}
 	x.egress.SetControlPorts(x.controlPorts())
 	s.denials = x.followDenials(s.denials)
-	if rules := firewall.For(node.Addr().Addr(), &node.Settings, records); !reflect.DeepEqual(&rules, s.rules) {
+	rules := firewall.For(node.Addr().Addr(), &node.Settings, records)
+	if s.listening.Load() {
+		rules.Control = nil
+	}
+	if !reflect.DeepEqual(&rules, s.rules) {
 		s.rules, s.rulesFault = &rules, x.attach(rules)
 		if len(rules.Unplaced) > 0 {
 			s.rulesFault = errors.Join(s.rulesFault, fmt.Errorf("its firewall leaves ports open, since it lacks the --machine addresses of nodes %v", rules.Unplaced))
@@ -107,6 +114,33 @@ func (x *Exit) attach(rules firewall.Rules) error {
 	return nil
 }
 
+// listeningTime is long enough for any running exit to have called.
+const listeningTime = 10 * time.Second
+
+// listenForLaterExits opens the control port for a moment if only exits on this machine vouch for the records.
+// The others may have been replaced while it was down, and the firewall would keep their successors out for good.
+func (x *Exit) listenForLaterExits(peers []gossip.Peer) {
+	var answered, silent bool
+	for _, p := range peers {
+		switch beside := p.Addr.Addr() == x.node.Addr().Addr(); {
+		case beside:
+			answered = answered || p.Alive
+		case p.Alive:
+			return
+		default:
+			silent = true
+		}
+	}
+	if answered && silent && !x.succeeded && x.settings.listening.CompareAndSwap(false, true) {
+		go func() {
+			if ctxtime.Sleep(x.ctx, listeningTime) {
+				x.settings.listening.Store(false)
+				x.followSettings()
+			}
+		}()
+	}
+}
+
 // settledFleet keeps an exit with an old file and an empty disk from admitting anybody on the file's settings.
 type settledFleet struct {
 	*gossip.Member
@@ -116,6 +150,7 @@ type settledFleet struct {
 func (f settledFleet) Ready() bool {
 	ready := f.Member.Ready()
 	if caught := &f.x.settings.firstCaught; ready && !caught.Load() {
+		f.x.listenForLaterExits(f.Peers())
 		f.x.followSettings()
 		caught.Store(true)
 	}

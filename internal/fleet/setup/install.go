@@ -136,6 +136,12 @@ func (s *Server) Reload(nodes []Node) error {
 	return err
 }
 
+// Restart has a node start afresh from its file.
+func (s *Server) Restart(n Node) error {
+	_, err := s.run(alone + "systemctl restart " + n.unit())
+	return err
+}
+
 // LastWords returns the end of a node's log.
 func (s *Server) LastWords(n Node) string {
 	text, _ := s.run("journalctl --quiet --no-pager --output cat --lines 5 --unit " + n.unit())

@@ -251,6 +251,46 @@ func TestAServerGetsNoKeysOfAnotherWithItsAddress(t *testing.T) {
 	w.onServer(second, "! ls /etc/larchway")
 }
 
+// replaceFirst sets up a third server in place of the first, while some units of the second are stopped.
+func (w *world) replaceFirst(units ...string) {
+	each := "for u in " + strings.Join(units, " ") + "; do systemctl %s --now larchway-$u; done"
+	w.onServer(second, fmt.Sprintf(each, "disable"))
+	w.addServer(3, false)
+	w.setUp("ada@11.22.3.2")
+	for _, name := range []string{"r1", "e1", "e2"} {
+		w.must(bedtest.Binary(w.T), "node", "retire", filepath.Join(w.folder, "larchway-net"), "--name", name)
+	}
+	testkit.Check(w, w.desk.IP("link set to1 down\n"))
+	w.onServer(second, fmt.Sprintf(each, "enable"))
+}
+
+func TestAServerThatWasDownHearsOfTheExitsThatReplacedTheOthers(t *testing.T) {
+	w := newWorld(t)
+	w.addServer(1, false)
+	w.addServer(2, false)
+	w.setUp("ada@" + first)
+	w.setUp("ada@" + second)
+	w.replaceFirst("relay@r2", "exit@e3", "exit@e4")
+	testkit.Eventually(t, "it calls the third server", func() bool {
+		return strings.Contains(w.onServer(second, "ss -Htn state established"), "11.22.3.2:")
+	})
+	var control string
+	for _, found := range regexp.MustCompile(second+`:(\d{5})`).FindAllString(w.onServer(second, "ss -Hltn"), -1) {
+		control = max(control, found)
+	}
+	testkit.Eventually(t, "its port is hidden", func() bool { return w.reaches(site, control) && !w.reaches("11.22.2.1", control) })
+}
+
+func TestASecondRunMendsARelayThatKnowsOnlyRetiredExits(t *testing.T) {
+	w := newWorld(t)
+	w.addServer(1, false)
+	w.addServer(2, false)
+	w.setUp("ada@" + first)
+	w.setUp("--relay-only ada@" + second)
+	w.replaceFirst("relay@r2")
+	w.setUp("ada@" + second) // which waits until the exits hear the relay
+}
+
 func TestTheAdviceCanBePasted(t *testing.T) {
 	w := newWorld(t)
 	w.addServer(1, false)
