@@ -10,6 +10,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"larchway.example/larchway/internal/sys/tcpsock"
 )
 
 // A Set watches sockets. Poll and Wait are each for one goroutine at a time.
@@ -112,15 +114,18 @@ func (s *Set) Wait(d time.Duration, forSockets bool) {
 // something. It reports whether the wait is over.
 func (s *Set) waitStep(gate uintptr) bool {
 	w := &s.wait
+	var events [2]unix.EpollEvent
 	if w.begun {
 		if w.forSockets {
 			// The sockets wake the gate once only, but that counts only when it is read.
-			var events [2]unix.EpollEvent
 			readEvents(int(gate), events[:])
 		}
 		return true
 	}
 	w.begun = true
+	if !tcpsock.Exact() { // gVisor signals no event whose last has not been read
+		readEvents(int(gate), events[:])
+	}
 	var when unix.ItimerSpec // zero stops the timer
 	if w.limit < Forever/2 {
 		when.Value = unix.NsecToTimespec(int64(w.limit))
