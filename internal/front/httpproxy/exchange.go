@@ -27,7 +27,7 @@ type exchange struct {
 	offsets      offsets
 
 	closes  *closes
-	kept    *kept
+	kept    kept
 	resumed bool // far has carried an exchange before
 	vouched bool // far has an accepted upload, so app must be reset if that is cut
 
@@ -144,7 +144,9 @@ func (x *exchange) passEnd(request *body) {
 }
 
 func (x *exchange) pass(resp response, connection string) error {
-	return resp.message(x.farIn, x.req, connection).write(x.pair.Down(), x)
+	m := resp.message(x.farIn, x.req, connection)
+	x.offsets.bare = m.body.bare
+	return m.write(x.pair.Down(), x)
 }
 
 // Write passes on a piece of the response's body.

@@ -157,6 +157,41 @@ func TestAFloodOfUploadsSharesAStreamAndNoneIsRepeated(t *testing.T) {
 	}
 }
 
+func TestAFloodOfUploadsToTwoServersKeepsAStreamToEach(t *testing.T) {
+	first, second, c := listen(t), listen(t), ft.Dial(t, startFlooded(t, 0, time.Hour))
+	var a, b net.Conn
+	for range 3 {
+		a, b = upload(t, c, first, a, done), upload(t, c, second, b, done)
+	}
+}
+
+// An abandoning network tells how many bytes its stream was said to have lost.
+type abandoning struct {
+	front.Direct
+	releasable
+	lost chan uint64
+}
+
+func (n abandoning) Dial(ctx context.Context, to dest.Addr) (_ front.Stream, err error) {
+	n.Stream, err = n.Direct.Dial(ctx, to)
+	return n, err
+}
+
+func (n abandoning) Abandon(lost uint64) error { n.lost <- lost; return n.Abort() }
+
+func TestChunksThatAreTakenOffAreNotCountedAsLost(t *testing.T) {
+	network := abandoning{lost: make(chan uint64, 1)}
+	l, c := listen(t), ft.Dial(t, ft.Serve(t, (&Server{Network: network}).Serve))
+	ft.Send(t, c, crlf(fmt.Sprint("GET http://", l.Addr(), "/ HTTP/1.0||")))
+	server := accept(t, l)
+	reply(t, server, crlf("HTTP/1.1 200 OK|Transfer-Encoding: chunked||4|half|"))
+	server.Close()
+	_, _ = io.ReadAll(c)
+	if lost := testkit.Receive(t, network.lost); lost != 0 {
+		t.Errorf("the program has all that came, yet %d bytes count as lost", lost)
+	}
+}
+
 func TestAKeptStreamTakesNoRequestAfterItsLife(t *testing.T) {
 	l, c := listen(t), ft.Dial(t, startFlooded(t, 0, 0))
 	first := upload(t, c, l, nil, done)

@@ -41,7 +41,7 @@ type Server struct {
 // Serve is a front.Handler.
 func (s *Server) Serve(ctx context.Context, c *front.Conn) {
 	s.once.Do(func() { s.closes = newCloses() })
-	in, kept := newReader(c), new(kept)
+	in, kept := newReader(c), kept{}
 	defer kept.end()
 	for by := c.HandshakeBy; ; by = time.Now().Add(idleTimeout) {
 		_ = c.SetReadDeadline(by)

@@ -28,52 +28,72 @@ func newCloses() closes {
 	return closes{afterFetches: rate.NewLimiter(50, 500), afterUploads: rate.NewLimiter(100, 2000), trial: 500 * time.Millisecond, idle: time.Second, life: 5 * time.Second}
 }
 
-// kept is the one stream that an application's connection may hold between its requests.
-type kept struct {
+// maxKept is how many destinations one connection keeps streams to.
+const maxKept = 8
+
+// kept has the streams that an application's connection holds between its requests.
+type kept map[dest.Addr]*keptStream
+
+type keptStream struct {
 	idle             *front.Idle // nil if there is none
 	far              front.Stream
-	to               dest.Addr
 	provenAt, endsAt time.Time
-	// proven is the destination that has last kept a stream through its trial.
-	proven dest.Addr
+	proven           bool // its destination has kept a stream through its trial
 }
 
-// onTrial reports whether the stream should stay idle while a request for to takes a new one.
-func (k *kept) onTrial(to dest.Addr) bool {
-	return k.idle != nil && k.to == to && time.Now().Before(k.provenAt)
-}
-
-// resume gives x the stream, if it can serve that.
-func (k *kept) resume(x *exchange) bool {
-	if k.idle == nil || k.onTrial(x.to) {
+// resume gives x a stream, if one can serve that. One that is on trial stays idle.
+func (ks kept) resume(x *exchange) bool {
+	k := ks[x.to]
+	if k == nil || k.idle == nil || time.Now().Before(k.provenAt) {
 		return false
 	}
-	if k.to != x.to || !time.Now().Before(k.endsAt) {
+	if !time.Now().Before(k.endsAt) {
 		k.end()
 		return false
 	}
 	if x.pair, k.idle = k.idle.Resume(), nil; x.pair != nil {
-		x.far, x.resumed, k.proven = k.far, true, k.to
+		x.far, x.resumed, k.proven = k.far, true, true
 	}
 	return x.resumed
 }
 
 // keep takes the stream of x, which has ended whole.
-func (k *kept) keep(x *exchange) {
+func (ks kept) keep(x *exchange) {
+	k := ks.place(x.to)
 	if k.idle != nil {
 		x.finish()
 		return
 	}
-	k.idle, k.far, k.to, k.provenAt = x.pair.Idle(x.app, x.closes.idle, x.finish), x.far, x.to, time.Time{}
+	k.idle, k.far, k.provenAt = x.pair.Idle(x.app, x.closes.idle, x.finish), x.far, time.Time{}
 	if !x.resumed {
 		k.endsAt = time.Now().Add(x.closes.life)
 	}
-	if k.proven != x.to {
+	if !k.proven {
 		k.provenAt = time.Now().Add(x.closes.trial)
 	}
 }
 
-func (k *kept) end() {
+// place returns a destination's entry, for which any other may have to make room.
+func (ks kept) place(to dest.Addr) *keptStream {
+	if ks[to] == nil {
+		for other, k := range ks {
+			if len(ks) == maxKept {
+				k.end()
+				delete(ks, other)
+			}
+		}
+		ks[to] = new(keptStream)
+	}
+	return ks[to]
+}
+
+func (ks kept) end() {
+	for _, k := range ks {
+		k.end()
+	}
+}
+
+func (k *keptStream) end() {
 	if k.idle != nil {
 		k.idle.End()
 	}

@@ -8,6 +8,7 @@ type offsets struct {
 	app    *front.Conn
 	from   *reader
 	start  uint64  // what app had been given before
+	bare   bool    // the chunks are taken off
 	pieces []piece // oldest first; only the first may begin below what is acknowledged
 }
 
@@ -38,6 +39,9 @@ func (o *offsets) lost(acked uint64) uint64 {
 	p := o.pieces[0]
 	if acked < p.app { // it has only part of the head, or little more
 		return o.from.source.read - p.stream + p.app - acked
+	}
+	if o.bare && len(o.pieces) == 1 && acked >= p.app+p.size { // what was consumed since was framing
+		return uint64(o.from.buffered())
 	}
 	return o.from.source.read - p.stream - min(acked-p.app, p.size)
 }
