@@ -266,10 +266,12 @@ func (c *Conn) watchOrphanLocked() {
 	c.orphan = time.AfterFunc(wait, func() {
 		now := c.client.lock()
 		defer c.client.unlock(now)
-		switch {
+		switch confirmed, _ := c.stream.Confirmed(); {
 		case c.ended:
 		case c.lingers():
 			c.releaseLocked(now)
+		case before == c.written && confirmed < before: // the exit has it all, and with no standby shows no progress
+			c.watchOrphanLocked()
 		case c.stream.Passed() == before:
 			c.abortLocked(now, session.ReasonTimeout)
 		default:

@@ -38,7 +38,7 @@ var (
 //   - A direction is finished once its FIN has arrived. It is then delivered,
 //     whatever becomes of its sender.
 //   - A reset before the FIN is an abort. The application's follows what it sent, unless
-//     that is much or slow. The stream's reaches the application after every byte that arrived.
+//     that is slow. The stream's reaches the application after every byte that arrived.
 //
 // One goroutine uploads, to Up, and then calls EndUpload, Refuse or FailUpload. Another
 // downloads to Down, and then calls Finish, FinishBehind, Release, Idle, Cut or Leave.
@@ -55,7 +55,7 @@ type Pair struct {
 
 	sent    atomic.Uint64 // bytes of the upload that far has taken
 	writes  atomic.Uint64 // counts each write to far as it begins and as it ends
-	resetAt time.Time     // when the uploader saw the application's reset
+	reset   appReset
 	cutApp  func() (acked uint64)
 	refused atomic.Bool   // the application has written to a stream that is cut
 	unread  atomic.Uint64 // bytes of the download that app's socket did not take

@@ -1,6 +1,7 @@
 package front
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -20,8 +21,8 @@ const (
 	// socket after a minute and then resets the next keep-alive.
 	forgetAfter = 30 * time.Second
 
-	// What an application sent before its reset has abortGrace to arrive, if no more
-	// than maxBeforeAbort is still to. With no tunnel, that much would be on the wire.
+	// What an application sent before its reset has abortGrace to arrive. While more than maxBeforeAbort
+	// is still to, it must also keep moving. With no tunnel, that much would be on the wire.
 	abortGrace, maxBeforeAbort = 10 * time.Second, 256 << 10
 	confirmPoll                = 20 * time.Millisecond
 
@@ -34,6 +35,12 @@ var deafTimeout = time.Minute
 
 // Up returns the writer for the upload. If it fails, Refuse should follow.
 func (p *Pair) Up() io.Writer { return writerFunc(p.writeUp) }
+
+// An appReset is when the uploader saw the application's reset, and how the upload has moved since.
+type appReset struct {
+	at, movedAt time.Time
+	passed      uint64
+}
 
 // FailUpload passes on the application's reset. That may only be how its kernel
 // closes a socket with bytes unread, such as TLS session tickets, behind a whole message.
@@ -52,10 +59,11 @@ func (p *Pair) FailUpload() {
 // awaitsMessage reports whether what an application sent before its reset may
 // yet arrive, given how much of that far has not taken.
 func (p *Pair) awaitsMessage(untaken uint64) bool {
-	if p.resetAt.IsZero() {
-		p.resetAt = time.Now()
+	r, now, passed := &p.reset, time.Now(), p.passed()
+	if r.at.IsZero() || passed > r.passed {
+		r.at, r.movedAt, r.passed = cmp.Or(r.at, now), now, passed
 	}
-	return p.sent.Load()+untaken-p.passed() <= maxBeforeAbort && time.Since(p.resetAt) < abortGrace
+	return (p.sent.Load()+untaken-passed <= maxBeforeAbort || now.Sub(r.movedAt) < stallCheck) && now.Sub(r.at) < abortGrace
 }
 
 // passed measures the upload's progress, which confirms do not in a session with no standby.
@@ -154,7 +162,8 @@ func (p *Pair) awaitOrphan() (stalled bool) {
 		before := p.passed()
 		patience, cancel := context.WithTimeout(p.ctx, orphanTimeout)
 		stalled = errors.Is(p.far.WaitDelivered(patience), context.DeadlineExceeded)
-		if cancel(); !stalled || p.passed() == before {
+		hidden := before == p.sent.Load() && p.far.Confirmed() < before // the exit has it all, and no standby
+		if cancel(); !stalled || p.passed() == before && !hidden {
 			return stalled
 		}
 	}

@@ -67,3 +67,41 @@ func TestACancelledDownloadSoonStopsWithNoStandby(t *testing.T) {
 		}
 	})
 }
+
+// A steady stream delivers 100 KB a second, for so long.
+type steady struct {
+	unprotected
+	lasts time.Duration
+}
+
+func (s steady) Confirmed() uint64 {
+	return uint64(100_000 * min(time.Since(s.began), s.lasts).Seconds())
+}
+func (s steady) Passed() uint64 { return s.Confirmed() }
+
+func TestALongMessagePrecedesItsProgramsResetWhileItMoves(t *testing.T) {
+	for _, tc := range []struct {
+		size         int
+		lasts, reset time.Duration
+	}{{700_000, time.Hour, 7 * time.Second}, {700_000, time.Second, 3 * time.Second}, {2_000_000, time.Hour, 10 * time.Second}} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			p := front.Join(context.Background(), closedApp{}, steady{unprotected{crawl{began: began}}, tc.lasts})
+			_, _ = p.Up().Write(make([]byte, tc.size))
+			if p.FailUpload(); time.Since(began).Round(time.Second) != tc.reset {
+				t.Errorf("%+v: the reset came after %v", tc, time.Since(began))
+			}
+		})
+	}
+}
+
+func TestAClosedUploadThatTheExitHoldsIsNotGivenUpWithNoStandby(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, began := front.Join(context.Background(), closedApp{}, unprotected{}), time.Now()
+		_, _ = p.Up().Write([]byte("?"))
+		defer time.AfterFunc(time.Hour, p.Abort).Stop()
+		if p.EndUpload(); time.Since(began) < time.Hour {
+			t.Errorf("it was given up after %v, though its destination may be reading", time.Since(began))
+		}
+	})
+}

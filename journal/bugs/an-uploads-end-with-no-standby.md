@@ -12,6 +12,9 @@ The three timers that give up a closed upload after 15 minutes with no progress 
 The tester found two more of the kind. Beyond 200 plain HTTP requests a second some got 502, since a stream was released only once confirmed (`no-standby-http-fetches-get-busy`). That now asks `Passed` too.
 And a cancelled download went on for 10 s (`no-standby-cancelled-download-goes-on`). Once the exit has the whole upload, the wait now ends after 256 KiB of download.
 
-**Cost.** With no standby, the reset of a program that has uploaded much now reaches the server 10 s late, as that of one which has uploaded little already did.
+The tester also showed the timer, with a destination that read 500 bytes a second (`no-standby-cuts-slow-closed-upload`). Once the exit has the whole upload, not even receipts show progress, so such a stream is not given up at all.
 
-**Test.** `TestTheEndOfALongUploadPrecedesItsProgramsResetWithNoStandby`, `TestAStreamIsReleasedWithNoStandby` and `TestACancelledDownloadSoonStopsWithNoStandby`, each seen to fail without the fix. The timers have no test with no standby.
+**Cost.** With no standby, a closed stream whose destination never reads the last of it keeps its place among the client's 2,048.
+With no standby, the reset of a program that has uploaded much now reaches the server 10 s late, as that of one which has uploaded little already did.
+
+**Test.** `TestTheEndOfALongUploadPrecedesItsProgramsResetWithNoStandby`, `TestAStreamIsReleasedWithNoStandby` and `TestACancelledDownloadSoonStopsWithNoStandby`, each seen to fail without the fix. So was `TestAClosedUploadThatTheExitHoldsIsNotGivenUpWithNoStandby`. The Go package's timer has no such test.
