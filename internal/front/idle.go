@@ -1,13 +1,10 @@
 package front
 
 import (
-	"context"
 	"errors"
 	"os"
 	"sync/atomic"
 	"time"
-
-	"larchway.example/larchway/client"
 )
 
 // An Idle is a stream between two exchanges of one application's connection.
@@ -48,29 +45,9 @@ func (i *Idle) Resume() *Pair {
 	}
 	_ = i.last.far.SetDeadline(time.Time{})
 	p := Join(i.last.stopping, i.last.app, i.last.far)
-	p.sentBefore = i.last.sent.Load()
-	p.sent.Store(p.sentBefore)
+	p.sent.Store(i.last.sent.Load())
 	if far, ok := p.far.(interface{ NextExchange() }); ok {
 		far.NextExchange()
 	}
 	return p
-}
-
-// Missed ends an upload that has had no answer, and reports whether it is certain that the
-// destination has seen none of it. ended says that the download has had a clean end.
-func (p *Pair) Missed(ended bool) bool {
-	_ = p.far.CloseWrite() // if it fails, so does the wait
-	for p.far.Confirmed() <= p.sentBefore && p.ctx.Err() == nil {
-		turn, cancel := context.WithTimeout(p.ctx, stallCheck)
-		err := p.far.WaitDelivered(turn)
-		cancel()
-		// A reset acknowledges nothing. But a FIN acknowledges all that came before it,
-		// so bytes that have only a reset for an answer met a socket that was closed.
-		if reset, ok := errors.AsType[*client.ResetError](err); ok {
-			return reset.UpDelivered == p.sentBefore && (reset.UpExact || ended && reset.Reason == "destination_reset")
-		} else if !errors.Is(err, context.DeadlineExceeded) {
-			break
-		}
-	}
-	return false
 }

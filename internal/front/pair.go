@@ -51,14 +51,13 @@ type Pair struct {
 	tearDown context.CancelCauseFunc
 	release  func()
 
-	sentBefore uint64 // by earlier pairs of the same stream
-
 	sent    atomic.Uint64 // bytes of the upload that far has taken
 	writes  atomic.Uint64 // counts each write to far as it begins and as it ends
 	reset   appReset
 	cutApp  func() (acked uint64)
 	refused atomic.Bool   // the application has written to a stream that is cut
 	unread  atomic.Uint64 // bytes of the download that app's socket did not take
+	sated   atomic.Bool   // no more of them are fetched
 
 	// These are for the downloader's looks at the application's own socket.
 	lookedAt uint64 // sent, at its last look
@@ -151,6 +150,8 @@ func (p *Pair) writeDown(b []byte) (n int, err error) {
 	}
 	if p.unread.Add(uint64(len(b) - n)); !tcpsock.Exact() { // there the uploader cannot tell
 		p.Abort()
+	} else if p.sated.Load() {
+		<-p.ctx.Done()
 	}
 	return len(b), context.Cause(p.ctx)
 }

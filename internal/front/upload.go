@@ -46,12 +46,11 @@ type appReset struct {
 // closes a socket with bytes unread, such as TLS session tickets, behind a whole message.
 func (p *Pair) FailUpload() {
 	defer p.Abort()
-	for dropped := p.unread.Load(); p.far.Confirmed() < p.sent.Load() && p.awaitsMessage(0) && ctxtime.Sleep(p.ctx, confirmPoll); {
-		// With no standby no confirm comes, and a cancelled download must not go on for the whole grace.
-		if p.passed() < p.sent.Load() {
-			dropped = p.unread.Load()
-		} else if p.unread.Load()-dropped > maxBeforeAbort {
-			return
+	for p.far.Confirmed() < p.sent.Load() && p.awaitsMessage(0) && ctxtime.Sleep(p.ctx, confirmPoll) {
+		// With no standby no confirm comes, and a cancelled download must not go on for the whole
+		// grace. But a destination that answers as it reads must be able to finish.
+		if sent := p.sent.Load(); p.passed() == sent && p.unread.Load() > maxBeforeAbort+sent-p.far.Confirmed() {
+			p.sated.Store(true)
 		}
 	}
 }

@@ -57,6 +57,7 @@ func TestACancelledDownloadSoonStopsWithNoStandby(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p, dropped := front.Join(context.Background(), closedApp{}, unprotected{}), 0
 		_, err := p.Up().Write([]byte("?"))
+		began := time.Now()
 		go p.FailUpload()
 		for piece := make([]byte, 10_000); err == nil; dropped += len(piece) {
 			time.Sleep(10 * time.Millisecond)
@@ -64,6 +65,9 @@ func TestACancelledDownloadSoonStopsWithNoStandby(t *testing.T) {
 		}
 		if dropped > 500_000 {
 			t.Errorf("%d bytes were fetched for nobody", dropped)
+		}
+		if time.Since(began) < 10*time.Second {
+			t.Errorf("the upload had only %v to leave the exit", time.Since(began))
 		}
 	})
 }

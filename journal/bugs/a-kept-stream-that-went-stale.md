@@ -6,19 +6,20 @@
 
 **Cause.** Beyond 100 uploads a second the proxy uses a stream again, and no client can know that an outage is about to begin.
 
-**Fix.** On a kept stream the proxy holds a copy of the body. It serves the request on a new stream if the reset proves that the server saw none of it: either the offset is exact,
-or the server's FIN came first and it then answered the request with a reset alone. A FIN would have acknowledged whatever had come. The event now counts from the request under way.
-With an outage of 8 s and a limit of 2 s, one of 17,394 requests was reset before, and none of 17,190 after, in one run each. None arrived twice.
+**Fix.** The event now counts from the request under way. The reset is still open.
 
-| Lost | Why |
+**Tried, and undone.** The proxy held a copy of a body of up to 64 KB, and served the request on a new stream if the offset was exact, or if the server's FIN came first and a reset alone then answered the request.
+We reasoned that a FIN acknowledges whatever has come. With an outage of 8 s and a limit of 2 s, one of 17,394 requests was reset before, and none of 17,190 after, in one run each.
+
+A tester of that fix, a model, wrote a server that half-closes, still applies a request that crosses its FIN, and resets before its delayed acknowledgement leaves. It applied 128 of 6,915 POSTs twice (`http-kept-post-arrives-twice`).
+Its packets are the same as those of a server that had closed. The stale stream's event also denied the delivery of a request that was then served (`http-kept-event-denies-delivery`). Both are worse than a reset.
+
+| Other option | Against |
 |---|---|
-| Repeat any request that has no answer | A server that read it and then crashed would get it twice. |
+| Repeat only at an exact offset | After an outage it is not exact, since the exit has written the request behind the FIN. |
+| Have the exit write nothing behind a FIN on such a stream | That would be sound, but needs a new frame, since other streams half-close. It is not built. |
 | Keep no stream | The exit closes first, and refuses an account that has it do so 200 times a second. |
 | Ask the server to close | Some then mark no end of their answer, so that a cut looks whole. |
 
-**Cost.** Up to 64 KB for each request on a kept stream. The stale stream still has its event.
-
-**Still open.** A longer body, one that its program has not finished, and a direct route get a reset as before. So does a request that a closing server reads and drops, which cannot be told from one that it served.
-
-**Tests.** `TestARequestThatMissedItsKeptStreamTakesANewOne` and `TestAResetEventCountsFromTheLastExchange` were seen to fail without the fix. `TestARequestThatAServerMayHaveSeenIsNotRepeated` guards the limits.
-`TestALongRequestThatMissedItsKeptStreamTakesANewOne` is expected to fail.
+**Tests.** `TestAResetEventCountsFromTheLastExchange` was seen to fail without the fix, and `TestARequestThatAServerMayHaveSeenIsNotRepeated` with the attempt.
+`TestARequestThatMissedItsKeptStreamTakesANewOne` is expected to fail.

@@ -10,7 +10,8 @@ The three timers that give up a closed upload after 15 minutes with no progress 
 **Fix.** All four ask `Conn.Passed`, which counts the exit's receipts while there is no standby. Whatever decides that an upload is whole still asks for confirms.
 
 The tester found two more of the kind. Beyond 200 plain HTTP requests a second some got 502, since a stream was released only once confirmed (`no-standby-http-fetches-get-busy`). That now asks `Passed` too.
-And a cancelled download went on for 10 s (`no-standby-cancelled-download-goes-on`). Once the exit has the whole upload, the wait now ends after 256 KiB of download.
+And a cancelled download went on for 10 s (`no-standby-cancelled-download-goes-on`). Once the exit has the whole upload, the client now stops reading the download after 256 KiB.
+A first form reset the stream at that point. A tester of it, a model, showed that the exit then dropped what a slow server had yet to read (`no-standby-feed-cuts-upload`).
 
 The tester also showed the timer, with a destination that read 500 bytes a second (`no-standby-cuts-slow-closed-upload`). Once the exit has the whole upload, not even receipts show progress, so such a stream is not given up at all.
 

@@ -31,9 +31,6 @@ type exchange struct {
 	resumed bool // far has carried an exchange before
 	vouched bool // far has an accepted upload, so app must be reset if that is cut
 
-	spare     spare // kept only if resumed
-	takenBack bool  // the request is to be served anew
-
 	// The request is sent while the response is read, since a server may answer
 	// early or ask for the body with 100 Continue.
 	pair     *front.Pair
@@ -54,8 +51,7 @@ func (x *exchange) run(ctx context.Context) bool {
 
 	resp, err := x.awaitResponse()
 	if x.answered.Store(true); err != nil {
-		x.takenBack = x.takeBack(request.body, err)
-		return x.takenBack || x.fail(err)
+		return x.fail(err)
 	}
 	if resp.StatusCode == http.StatusSwitchingProtocols {
 		x.upgrade(resp)
@@ -127,7 +123,7 @@ func (x *exchange) finish() {
 // fail tells the application that there is no response.
 func (x *exchange) fail(err error) bool {
 	x.pair.Reject()
-	if x.stale() {
+	if x.resumed && x.farIn.source.read == 0 {
 		return x.cut() // as a kept connection that is stale ends, so that the application knows what it may repeat
 	}
 	x.pair.Leave()
@@ -199,9 +195,6 @@ func (x *exchange) write(request message) error {
 		if x.withheld.Swap(false) && x.answered.Load() && x.appIn.atRequest() {
 			return errLeftOut
 		}
-	}
-	if x.resumed {
-		up = io.MultiWriter(&x.spare, up)
 	}
 	return front.Copy(up, request.body, request.body.wait)
 }

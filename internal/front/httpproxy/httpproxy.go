@@ -80,10 +80,7 @@ func (s *Server) serveRequest(ctx context.Context, x *exchange) bool {
 		return refuse(c, http.StatusNotImplemented, "Max-Forwards ends the request at this proxy.")
 	}
 	if x.to = to; req.Method != http.MethodConnect && x.kept.resume(x) {
-		if keepAlive := x.run(ctx); !x.takenBack {
-			return keepAlive
-		}
-		x = &exchange{app: c, appIn: x.appIn, req: req, to: to, closes: x.closes, kept: x.kept}
+		return x.run(ctx)
 	}
 	far, err := c.Dial(ctx, s.Network, to)
 	if errors.Is(err, front.ErrBlocked) {

@@ -96,12 +96,9 @@ func (r *reader) readHead() (h head, err error) {
 
 func (r *reader) putBack(h head) error {
 	plain, err := h.withoutCodings()
-	r.unread(plain.bytes())
+	r.source.putBack.Reset(append(plain.bytes(), r.takeBuffered()...))
 	return err
 }
-
-// unread has b read next. It keeps b.
-func (r *reader) unread(b []byte) { r.source.putBack.Reset(append(b, r.takeBuffered()...)) }
 
 func (r *reader) buffered() int { return r.Buffered() + r.source.putBack.Len() }
 

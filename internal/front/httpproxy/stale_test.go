@@ -1,7 +1,6 @@
 package httpproxy
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"fmt"
@@ -9,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -78,26 +76,14 @@ func postOnAStaleStream(t *testing.T, reset client.ResetError, rest string, ling
 	return c, l
 }
 
-func TestARequestThatMissedItsKeptStreamTakesANewOne(t *testing.T) {
-	for want, rest := range map[string]string{"body!": "Content-Length: 5||body!", "chunks": "Transfer-Encoding: chunked||5|chunk|1|s|0|Last: !||"} {
-		c, l := postOnAStaleStream(t, client.ResetError{Reason: "destination_reset"}, rest, -1)
-		server := accept(t, l)
-		if body := testkit.Must(io.ReadAll(testkit.Must(http.ReadRequest(bufio.NewReader(server))).Body)); string(body) != want {
-			t.Errorf("the server got %q", body)
-		}
-		ft.Send(t, server, done)
-		ft.Expect(t, c, done)
-		upload(t, c, l, server, done)
-	}
-}
-
 func TestARequestThatAServerMayHaveSeenIsNotRepeated(t *testing.T) {
 	for _, end := range []struct {
 		reset  client.ResetError
 		linger int
 	}{
 		{client.ResetError{Reason: "destination_reset", Reset: report.Reset{UpDelivered: 1}}, -1},
-		{client.ResetError{Reason: "destination_reset"}, 0}, // a reset acknowledges nothing
+		{client.ResetError{Reason: "destination_reset"}, 0},  // a reset acknowledges nothing
+		{client.ResetError{Reason: "destination_reset"}, -1}, // and a server may read behind its FIN
 		{client.ResetError{Reason: "failover"}, -1},
 	} {
 		c, _ := postOnAStaleStream(t, end.reset, "Content-Length: 4||end!", end.linger)
@@ -107,9 +93,9 @@ func TestARequestThatAServerMayHaveSeenIsNotRepeated(t *testing.T) {
 	}
 }
 
-func TestALongRequestThatMissedItsKeptStreamTakesANewOne(t *testing.T) {
-	testkit.KnownIssue(t, `it got no answer`, "in a flood of plain HTTP uploads, an outage that outlasts the server's idle limit resets those of over 64 KB")
-	c, l := postOnAStaleStream(t, client.ResetError{Reason: "destination_reset"}, "Content-Length: 70001||"+strings.Repeat("x", 70_000)+"!", -1)
+func TestARequestThatMissedItsKeptStreamTakesANewOne(t *testing.T) {
+	testkit.KnownIssue(t, `it got no answer`, "in a flood of plain HTTP uploads, an outage that outlasts the server's idle limit resets those under way")
+	c, l := postOnAStaleStream(t, client.ResetError{Reason: "destination_reset", Reset: report.Reset{UpExact: true}}, "Content-Length: 4||end!", -1)
 	go http.Serve(l, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) })) //nolint:errcheck // it ends with l
 	if _, err := c.Read(make([]byte, 1)); err != nil {
 		t.Error("it got no answer:", err)
