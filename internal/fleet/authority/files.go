@@ -40,31 +40,43 @@ func (a *Authority) file(n *Node, credentials fleet.Credentials) (_ *nodefile.No
 	if g.Powers, err = a.powers(n); err != nil {
 		return nil, err
 	}
+	g.Settings, g.Exits = a.recordsFor(n)
+	return nodefile.New(g, *n.Settings)
+}
+
+// recordsFor returns the signed settings and exits that go in a node's file.
+// If the relays do not all fit, each exit begins at another one, and they learn the rest from each other.
+func (a *Authority) recordsFor(n *Node) (settings, exits [][]byte) {
 	if n.SignedSettings != nil {
-		g.Settings = append(g.Settings, n.SignedSettings)
+		settings = append(settings, n.SignedSettings)
 	}
 	var relays [][]byte
-	for _, other := range a.nodes {
+	firewalls, newer := 1, 0
+	for _, other := range slices.Backward(a.nodes) { // a new exit gets the new relays, since its peers are likelier to know the others
 		switch {
 		case !n.Settings.Firewall || other.ID == n.ID || other.State == fleet.Retired || other.SignedSettings == nil:
 		case other.Role == fleet.RoleRelay:
 			relays = append(relays, other.SignedSettings)
 		default:
-			g.Settings = append(g.Settings, other.SignedSettings)
+			if settings = append(settings, other.SignedSettings); other.Settings.Firewall {
+				if firewalls++; other.ID > n.ID {
+					newer++
+				}
+			}
 		}
 	}
 	for _, r := range a.ExitRecords() {
 		if r.Exit.ID != n.ID {
-			g.Exits = append(g.Exits, r.Signed)
+			exits = append(exits, r.Signed)
 		}
 	}
-	room := maxRecordBytes - len(slices.Concat(slices.Concat(g.Settings, g.Exits)...))
-	for _, settings := range slices.Backward(relays) { // the exit's peers are likelier to know the older ones
-		if room -= len(settings); room >= 0 {
-			g.Settings = append(g.Settings, settings)
+	room, first := maxRecordBytes-len(slices.Concat(slices.Concat(settings, exits)...)), len(relays)*newer/firewalls
+	for _, signed := range slices.Concat(relays[first:], relays[:first]) {
+		if room -= len(signed); room >= 0 {
+			settings = append(settings, signed)
 		}
 	}
-	return nodefile.New(g, *n.Settings)
+	return settings, exits
 }
 
 // maxRecordBytes, which are encoded twice, keep a file under the 1 MiB that systemd passes to a service. The log has the records that are left out.
@@ -232,14 +244,16 @@ func (a *Authority) lastLearned(n *Node) (last *Node) {
 	return cmp.Or(last, n)
 }
 
-// FilesLeaveRelaysOut reports whether the fleet is too large for the file of an exit that has a firewall.
+// FilesLeaveRelaysOut reports whether some exit has a firewall, and the files of all such exits together have no room for every relay.
 func (a *Authority) FilesLeaveRelaysOut() bool {
-	size, firewall := 0, false
-	for _, n := range a.InService() {
-		size, firewall = size+len(n.SignedSettings), firewall || n.Settings.Firewall
+	nodes, filed := a.InService(), map[string]bool{}
+	for _, n := range nodes {
+		if n.Settings.Firewall {
+			settings, _ := a.recordsFor(n)
+			for _, signed := range settings {
+				filed[string(signed)] = true
+			}
+		}
 	}
-	for _, r := range a.ExitRecords() {
-		size += len(r.Signed)
-	}
-	return firewall && size > maxRecordBytes
+	return len(filed) > 0 && slices.ContainsFunc(nodes, func(n *Node) bool { return n.SignedSettings != nil && !filed[string(n.SignedSettings)] })
 }
