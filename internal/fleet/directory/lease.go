@@ -70,10 +70,7 @@ type asker struct {
 func (l *leases) take(now time.Time, in *LeaseRequest) (reply LeaseReply) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	caller, rival := asker{in.Writer, now}, l.askers[0]
-	if rival.writer == in.Writer {
-		rival = l.askers[1]
-	}
+	caller, rival := asker{in.Writer, now}, l.rivalLocked(in.Writer)
 	if rival != (asker{}) {
 		reply.Rival = new(now.Sub(rival.at))
 	}
@@ -96,6 +93,13 @@ func (l *leases) take(now time.Time, in *LeaseRequest) (reply LeaseReply) {
 		}
 	}
 	return reply
+}
+
+func (l *leases) rivalLocked(w Writer) asker {
+	if l.askers[0].writer == w {
+		return l.askers[1]
+	}
+	return l.askers[0]
 }
 
 func (l *leases) end(now time.Time, tickets []Ticket) {

@@ -107,7 +107,7 @@ func (s *Service) commitAll(ctx context.Context) {
 	for batch := takeSome(ctx, s.jobs, maxBatch); batch != nil; batch = takeSome(ctx, s.jobs, maxBatch) {
 		st, _ := s.current()
 		var order directory.Store
-		lease, err := takeLease(ctx, st, s.writer(st))
+		lease, err := s.takeLease(ctx, st)
 		pulls := s.pulls.Load()
 		if err == nil {
 			order, err = s.commit(ctx, st, lease, batch)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"larchway.example/larchway/internal/base/ctxtime"
@@ -27,11 +28,14 @@ type lease struct {
 }
 
 // takeLease also fetches what others have written.
-func takeLease(ctx context.Context, st state, w directory.Writer) (*lease, error) {
+func (s *Service) takeLease(ctx context.Context, st state) (*lease, error) {
 	for end := time.Now().Add(storeLimit); ; {
 		l := &lease{state: st, began: time.Now()}
-		l.Writer, l.Tickets = w, []directory.Ticket{directory.Ticket(rand.Uint64())}
-		_, err := hearOthers(ctx, st, poll{LeaseRequest: l.LeaseRequest})
+		l.Writer, l.Tickets = s.writer(st), []directory.Ticket{directory.Ticket(rand.Uint64())}
+		heard, err := hearOthers(ctx, st, poll{LeaseRequest: l.LeaseRequest})
+		if err == nil && heard.split {
+			err = s.checkOtherHalf(ctx, st, heard.granted)
+		}
 		if err == nil {
 			return l, nil
 		}
@@ -40,6 +44,30 @@ func takeLease(ctx context.Context, st state, w directory.Writer) (*lease, error
 			return nil, err
 		}
 	}
+}
+
+// A farMark is that of an exit which was last checked through another, and whose changes one life of the database has.
+type farMark struct {
+	mark uint64
+	life string
+}
+
+// checkOtherHalf asks about the first exit that has not answered. Even a rival that knows of no other will ask the very first.
+func (s *Service) checkOtherHalf(ctx context.Context, st state, near []*exit) error {
+	far := st.exits[slices.IndexFunc(st.exits, func(e *exit) bool { return !slices.Contains(near, e) })]
+	if s.far.life != st.life {
+		s.far = farMark{life: st.life}
+	}
+	reply, err := near[0].CheckLease(ctx, directory.LeaseCheck{Writer: s.writer(st), Exit: far.Exit.ID, Mark: s.far.mark})
+	if reply.Refused {
+		return errLeased
+	} else if err != nil || reply.Mark == s.far.mark {
+		return err
+	}
+	if err = s.pull(ctx, near[0], st.life); err == nil {
+		s.far.mark = reply.Mark
+	}
+	return err
 }
 
 // giveUp ends a lease whose batch will not be stored.
@@ -53,8 +81,8 @@ func (l *lease) checkKept(ctx context.Context) error {
 		return nil
 	}
 	age := time.Since(l.began)
-	rival, err := hearOthers(ctx, l.state, poll{LeaseRequest: directory.LeaseRequest{Writer: l.Writer}, onlyAsks: true})
-	if err == nil && rival < age {
+	heard, err := hearOthers(ctx, l.state, poll{LeaseRequest: directory.LeaseRequest{Writer: l.Writer}, onlyAsks: true})
+	if err == nil && heard.rival < age {
 		return errLeased
 	}
 	return err

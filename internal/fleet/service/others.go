@@ -35,9 +35,15 @@ func (s *Service) writer(st state) directory.Writer {
 	return directory.Writer(s.instance + st.life)
 }
 
+// A hearing is the outcome of a poll.
+type hearing struct {
+	rival   time.Duration // how long ago another database asked one of the exits for a lease
+	granted []*exit
+	split   bool // a rival could have the other half
+}
+
 // hearOthers returns once the database has all that half of the exits have confirmed to other writers, and they have granted the request.
-// It returns how long ago another database asked one of them for a lease.
-func hearOthers(ctx context.Context, st state, p poll) (rival time.Duration, _ error) {
+func hearOthers(ctx context.Context, st state, p poll) (h hearing, _ error) {
 	exits := st.exits
 	p.life, p.answers = st.life, make(chan answer, len(exits))
 	for _, e := range exits {
@@ -47,33 +53,34 @@ func hearOthers(ctx context.Context, st state, p poll) (rival time.Duration, _ e
 			p.answers <- answer{from: e, err: errFarBehind}
 		}
 	}
-	rival = math.MaxInt64
-	hasFirst := false
+	h.rival = math.MaxInt64
 	limit, awaited := time.After(storeLimit), slices.Clone(exits)
-	for granted, refused, failed := 0, 0, 0; ; {
+	for refused, failed := 0, 0; ; {
+		granted, unrivalled := len(h.granted), len(exits) > 0 && slices.Contains(h.granted, exits[0]) && h.rival > rivalLife
 		failing, _ := faults(awaited)
 		switch settled := failing == len(awaited); {
-		case 2*granted > len(exits), 2*granted == len(exits) && refused == 0 && (settled || hasFirst && rival > rivalLife): // a rival could have the other half
-			return rival, nil
+		case 2*granted > len(exits), 2*granted == len(exits) && refused == 0 && (settled || unrivalled):
+			h.split = 2*granted == len(exits) && granted > 0 && !unrivalled
+			return h, nil
 		case refused > 0 && (settled || 2*(granted+len(awaited)) <= len(exits)):
-			return rival, errLeased
+			return h, errLeased
 		}
 		select {
 		case <-ctx.Done():
-			return rival, ctx.Err()
+			return h, ctx.Err()
 		case <-limit:
-			return rival, tooFew(exits, context.DeadlineExceeded)
+			return h, tooFew(exits, context.DeadlineExceeded)
 		case a := <-p.answers:
 			awaited = slices.DeleteFunc(awaited, func(e *exit) bool { return e == a.from })
 			if a.Rival != nil {
-				rival = min(rival, *a.Rival)
+				h.rival = min(h.rival, *a.Rival)
 			}
 			if a.Refused {
 				refused++
 			} else if a.err == nil {
-				granted, hasFirst = granted+1, hasFirst || a.from == exits[0]
+				h.granted = append(h.granted, a.from)
 			} else if failed++; 2*failed > len(exits) {
-				return rival, tooFew(exits, a.err)
+				return h, tooFew(exits, a.err)
 			}
 		}
 	}
@@ -93,8 +100,7 @@ func (s *Service) pollAll(ctx context.Context, e *exit) {
 		}
 		reply, err := e.Lease(ctx, request)
 		if err == nil && !reply.Refused && reply.Mark != pulled && slices.ContainsFunc(some, func(p poll) bool { return !p.onlyAsks }) {
-			_, err = operator.Even(ctx, s.db.During(life), e.Client, s.fetching, func(operator.Pulled, []entry.ID) []entry.ID { return nil })
-			if s.pulls.Add(1); err == nil {
+			if err = s.pull(ctx, e, life); err == nil {
 				pulled = reply.Mark
 			}
 		}
@@ -105,4 +111,11 @@ func (s *Service) pollAll(ctx context.Context, e *exit) {
 			p.answers <- answer{e, reply, err}
 		}
 	}
+}
+
+// pull fetches what another writer has given an exit.
+func (s *Service) pull(ctx context.Context, e *exit, life string) error {
+	defer s.pulls.Add(1)
+	_, err := operator.Even(ctx, s.db.During(life), e.Client, s.fetching, func(operator.Pulled, []entry.ID) []entry.ID { return nil })
+	return err
 }

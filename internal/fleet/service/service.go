@@ -40,6 +40,7 @@ type Service struct {
 	fetching  directory.Turn
 	tasks     sync.WaitGroup
 	instance  string        // random
+	far       farMark       // only commitAll uses it
 	pulls     atomic.Uint64 // counts those that another writer has caused
 	unwritten atomic.Bool   // the database has refused a change, and taken none since
 

@@ -3,6 +3,7 @@
 package accounts
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -10,8 +11,8 @@ import (
 	"larchway.example/larchway/internal/lab/shop"
 )
 
-func TestAnExitThatHasHeardNobodyTakesRenewalsButGivesNoCount(t *testing.T) {
-	testkit.Long(t)
+// newRigOfTwoExits has a service, and an account ada.
+func newRigOfTwoExits(t *testing.T) *rig {
 	r := newRig(t)
 	exits := r.bed.Exits
 	exits[2].Kill()
@@ -19,6 +20,13 @@ func TestAnExitThatHasHeardNobodyTakesRenewalsButGivesNoCount(t *testing.T) {
 	r.serve(r.newKey("shop", "90d"))
 	r.ok("POST /api/user", shop.Fields{"username": "ada"})
 	r.ok("GET /api/user/ada", nil)
+	return r
+}
+
+func TestAnExitThatHasHeardNobodyTakesRenewalsButGivesNoCount(t *testing.T) {
+	testkit.Long(t)
+	r := newRigOfTwoExits(t)
+	exits := r.bed.Exits
 	health := func(code int) func() bool {
 		return func() bool {
 			reply, _ := r.Try(r.ctx, "", "GET", "/health", nil)
@@ -39,4 +47,21 @@ func TestAnExitThatHasHeardNobodyTakesRenewalsButGivesNoCount(t *testing.T) {
 	testkit.Check(t, exits[1].Start())
 	r.await("the service to be healthy", health(200))
 	r.ok("POST /api/user/ada/reset", nil)
+}
+
+func TestASilentFirstExitHoldsUpOnlyTheFirstWrites(t *testing.T) {
+	testkit.Long(t)
+	r := newRigOfTwoExits(t)
+	testkit.Check(t, r.bed.Exits[0].Pause())
+	defer r.bed.Exits[0].Kill()
+	var waits []time.Duration
+	for i := range 15 {
+		began := time.Now()
+		r.ok("PUT /api/user/ada", shop.Fields{"devices": i})
+		waits = append(waits, time.Since(began))
+	}
+	t.Log(waits)
+	if slices.Sort(waits); waits[len(waits)/2] > 2*time.Second {
+		t.Error("most writes wait for it")
+	}
 }
