@@ -50,6 +50,9 @@ func (e *Egress) Inherit(unsettled []byte) {
 	ps := e.ports
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
+	for i, b := range theirs {
+		ps.claimed[0][i] |= b
+	}
 	idle := len(ps.queue.idle)
 	if ps.queue.doubt(theirs.has); len(ps.queue.idle) < idle {
 		ps.ask() // the record has them as idle
@@ -75,8 +78,8 @@ func (e *Egress) LendPorts() (loan []uint16, rests Rests) {
 	for _, p := range q.reserved[:min(len(q.reserved)/2, maxLoan)] {
 		loan, rests[p] = append(loan, p), ps.past[p].tell(now)
 	}
-	q.give(len(loan))
-	q.suspect = append(q.suspect, loan...)
+	q.gave(len(loan))
+	q.reserved, q.suspect = q.reserved[len(loan):], append(q.suspect, loan...)
 	return loan, rests
 }
 
@@ -126,7 +129,7 @@ func (e *Egress) BorrowPorts(loan []uint16) {
 	e.ports.mu.Lock()
 	defer e.ports.mu.Unlock()
 	q := &e.ports.queue
-	for _, list := range []*[]uint16{&q.idle, &q.pending, &q.reserved, &q.suspect, &q.owed} {
+	for _, list := range append(q.settled(), &q.suspect, &q.owed) {
 		*list = slices.DeleteFunc(*list, lent.has)
 	}
 	q.reserved = append(q.reserved, loan...)

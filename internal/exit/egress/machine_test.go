@@ -82,7 +82,6 @@ func TestAnExitThatListensOnEveryAddressSendsFromItsOwn(t *testing.T) {
 }
 
 func TestOneAccountGetsThirtyNewFlowsASecondToOneServer(t *testing.T) {
-	testkit.KnownIssue(t, `got no port`, "after about 4,000 new UDP flows to one server, an account gets only four more a second")
 	e := New(Config{Descriptors: 1 << 20})
 	e.ports.bind = func(local netip.AddrPort) (*udpSocket, error) { return &udpSocket{local: local}, nil }
 	start(t, e, new(keeper))

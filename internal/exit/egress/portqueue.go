@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+
+	"larchway.example/larchway/internal/fleet"
 )
 
 const (
@@ -37,6 +39,15 @@ func (s *portSet) add(ports ...uint16) {
 
 func (s *portSet) has(port uint16) bool { return s[port/8]>>(port%8)&1 != 0 }
 
+func (s *portSet) count(r portRange) (n int) {
+	for i := range r.size() {
+		if s.has(r.low + uint16(i)) {
+			n++
+		}
+	}
+	return n
+}
+
 // A portQueue has the ports of the range on which the exit holds no socket. They
 // go round: idle, pending, reserved, with a flow, watched, and idle again. Each
 // list has the longest unused first.
@@ -51,11 +62,14 @@ type portQueue struct {
 	// owed have settled in an older process, and are yet to be returned to the head.
 	owed  []uint16
 	given int // to flows or in loans, up to a full block
+
+	advances map[fleet.AccountID]*advance
+	advanced int // the sum of their sizes
 }
 
 // newPortQueue starts with an order that no stranger can guess.
 func newPortQueue(r portRange) portQueue {
-	q := portQueue{portRange: r}
+	q := portQueue{portRange: r, advances: map[fleet.AccountID]*advance{}}
 	for _, i := range rand.Perm(r.size()) {
 		q.idle = append(q.idle, r.low+uint16(i))
 	}
@@ -68,8 +82,8 @@ func (q *portQueue) block() int {
 	return min(max(q.fullBlock()/firstBlockPart, minBlock)+2*q.given, q.fullBlock())
 }
 
-// give takes the first n of those reserved.
-func (q *portQueue) give(n int) { q.reserved, q.given = q.reserved[n:], min(q.given+n, q.fullBlock()) }
+// gave counts n ports that have left those reserved.
+func (q *portQueue) gave(n int) { q.given = min(q.given+n, q.fullBlock()) }
 
 // short reports whether a reservation is due.
 func (q *portQueue) short() bool { return len(q.reserved) <= q.block()/2 && len(q.idle) > 0 }
@@ -91,22 +105,32 @@ func (q *portQueue) beginReserving(useless func(port uint16) bool) {
 
 func (q *portQueue) finishReserving() { q.reserved, q.pending = append(q.reserved, q.pending...), nil }
 
-// take returns the first port that suits, if one is near the front of those reserved.
-func (q *portQueue) take(suits func(port uint16) bool) (port uint16, ok bool) {
-	choice := q.reserved[:min(len(q.reserved), maxChoice)]
+// take removes the first port that suits, if one is among the first n of a list.
+func (q *portQueue) take(list *[]uint16, n int, suits func(port uint16) bool) (port uint16, ok bool) {
+	choice := (*list)[:min(len(*list), n)]
 	i := slices.IndexFunc(choice, suits)
 	if i < 0 {
 		return 0, false
 	}
 	port = choice[i]
 	copy(choice[1:], choice[:i])
-	q.give(1)
+	*list = (*list)[1:]
+	q.gave(1)
 	return port, true
+}
+
+// settled returns the lists of ports that flows may come to use with no watch first.
+func (q *portQueue) settled() []*[]uint16 {
+	lists := []*[]uint16{&q.idle, &q.pending, &q.reserved}
+	for _, a := range q.advances {
+		lists = append(lists, &a.kept)
+	}
+	return lists
 }
 
 // doubt makes suspects of the ports that are in use elsewhere, or may have been.
 func (q *portQueue) doubt(used func(port uint16) bool) {
-	for _, list := range []*[]uint16{&q.idle, &q.pending, &q.reserved} {
+	for _, list := range q.settled() {
 		*list = slices.DeleteFunc(*list, func(p uint16) bool {
 			if !used(p) {
 				return false

@@ -34,7 +34,8 @@ import (
 // others' peers (portlots.go).
 //
 // When ports run short, a watched one goes to a flow with other peers, or back to the
-// session whose queries a resolver has all answered there. Failing both, the flow's datagram is dropped.
+// session whose queries a resolver has all answered there. Failing both, the account may have
+// an advance (advance.go), or else the flow's datagram is dropped.
 
 const (
 	// quietFor outlasts the usual keep-alives, of 15 to 30 s.
@@ -49,7 +50,7 @@ const (
 	freshGap, freshBurst = time.Second / 4, 4096
 	// suspectsAtOnce are put under watch at each call of settle.
 	suspectsAtOnce = 64
-	// maxSearch bounds the work of looking for a watched port to take.
+	// maxSearch bounds the work of looking for a port that a flow may have at all.
 	maxSearch = 256
 	// An account may ask for a port every openGap, and for openBurst at once. Each
 	// takes several system calls from a loop that serves others too.
@@ -68,7 +69,8 @@ type User struct {
 type port struct {
 	*udpSocket
 	history
-	user User
+	user    User
+	advance *advance // of which it was taken as a part, if any
 	// unanswered is how many more datagrams it has sent to resolvers than it has had from them.
 	unanswered int
 
@@ -95,6 +97,7 @@ type ports struct {
 	now          func() time.Time
 	opens, fresh share.Rates[fleet.AccountID]
 	bind         func(netip.AddrPort) (*udpSocket, error)
+	forFlows     func() int // how many of the range are not withheld
 
 	mu sync.Mutex
 	*recorder
@@ -110,14 +113,18 @@ type ports struct {
 	byAccount map[fleet.AccountID]*list.List
 	// justClosed holds the ports first watched in this round of settle, and in the last.
 	justClosed [2][]*port
+	// claimed holds likewise those that an older process has called its own.
+	claimed [2]portSet
 }
 
 func newPorts(limit int, r portRange, secret seal.Secret, bind func(netip.AddrPort) (*udpSocket, error), watching func(int)) *ports {
-	return &ports{
+	ps := &ports{
 		quota: share.NewQuota[fleet.AccountID]("UDP ports", int64(limit)), watching: watching, began: time.Now(), now: time.Now, bind: bind,
 		recorder: newRecorder(secret), queue: newPortQueue(r), withheld: withheldPorts(),
 		housemates: map[uint16]netip.Addr{}, past: map[uint16]history{}, byAccount: map[fleet.AccountID]*list.List{},
 	}
+	ps.forFlows = sync.OnceValue(func() int { return r.size() - ps.withheld.count(r) })
+	return ps
 }
 
 // open returns a port on the address from, which may be used to send to a peer, or nil.
@@ -129,12 +136,15 @@ func (ps *ports) open(now time.Time, user User, from netip.Addr, to netip.AddrPo
 	}
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	p = ps.freshLocked(now, user.Account, from, to)
+	p, spent := ps.freshLocked(now, user.Account, from, to)
 	if p == nil && ps.comingLocked() {
 		ps.want()
 		return nil, true
 	} else if p == nil {
 		p = ps.reuseLocked(now, user, from, to)
+	}
+	if p == nil && spent {
+		p = ps.advanceLocked(now, user.Account, from, to)
 	}
 	if p != nil {
 		p.user = user
@@ -142,33 +152,39 @@ func (ps *ports) open(now time.Time, user User, from netip.Addr, to netip.AddrPo
 	return p, false
 }
 
-// freshLocked gives an account a settled port, if it is within its share.
-func (ps *ports) freshLocked(now time.Time, account fleet.AccountID, from netip.Addr, to netip.AddrPort) *port {
+// freshLocked gives an account a settled port, if it is within its share. spent says that it is,
+// but has used up its allowance of idle ports.
+func (ps *ports) freshLocked(now time.Time, account fleet.AccountID, from netip.Addr, to netip.AddrPort) (p *port, spent bool) {
 	if ps.comingLocked() || !ps.quota.Take(account, 1) {
-		return nil
+		return nil, false
 	}
-	if ps.fresh.Allow(now.Sub(ps.began), account, freshGap, freshBurst) {
-		if p := ps.bindLocked(now, from, to); p != nil {
-			return p
+	if a := ps.queue.advances[account]; a != nil {
+		if p, spent = ps.bindLocked(now, from, to, &a.kept), true; p != nil {
+			p.advance = a
 		}
+	} else if !ps.fresh.Allow(now.Sub(ps.began), account, freshGap, freshBurst) {
+		spent = true
+	} else if p = ps.bindLocked(now, from, to, &ps.queue.reserved); p == nil {
 		ps.fresh.Refund(account, freshGap)
+		ps.quota.Dropped(account)
 	}
-	ps.quota.Release(account, 1)
-	ps.quota.Dropped(account)
-	return nil
+	if p == nil {
+		ps.quota.Release(account, 1)
+	}
+	return p, spent
 }
 
-// bindLocked opens the next reserved port that is to be had.
-func (ps *ports) bindLocked(now time.Time, from netip.Addr, to netip.AddrPort) *port {
+// bindLocked opens the next port that is to be had from a list, of those reserved or kept.
+func (ps *ports) bindLocked(now time.Time, from netip.Addr, to netip.AddrPort, among *[]uint16) *port {
 	defer ps.topUpLocked()
 	q, peer := &ps.queue, setOf(to)
 	isNew := func(p uint16) bool { return !new(ps.past[p].former).has(peer) }
 	isRested := func(p uint16) bool { return new(ps.past[p].at(now)).allows(to, peer) }
 	sharers := ps.sharersLocked(from)
 	for tries := bindTries; tries > 0; {
-		number, ok := q.take(isNew)
+		number, ok := q.take(among, maxChoice, isNew)
 		if !ok {
-			if number, ok = q.take(isRested); !ok {
+			if number, ok = q.take(among, maxSearch, isRested); !ok {
 				break
 			}
 		}
@@ -184,7 +200,7 @@ func (ps *ports) bindLocked(now time.Time, from netip.Addr, to netip.AddrPort) *
 			return p
 		}
 		if !errors.Is(err, sockerr.AddrInUse) { // then no other port would do better
-			q.reserved = append(q.reserved, number)
+			*among = append(*among, number)
 			break
 		}
 		q.idle = append(q.idle, number)
@@ -298,6 +314,8 @@ func (ps *ports) settle(now time.Time) {
 	}
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
+	ps.claimed = [2]portSet{{}, ps.claimed[0]}
+	ps.repayLocked(now)
 	ps.topUpLocked()
 }
 
@@ -313,6 +331,8 @@ func (ps *ports) watchSuspect(now time.Time) {
 	number := q.suspect[0]
 	if q.suspect = q.suspect[1:]; !ps.ownsLocked(number) {
 		q.idle = append(q.idle, number)
+	} else if ps.claimed[0].has(number) || ps.claimed[1].has(number) { // a socket here would keep that process from it
+		q.suspect = append(q.suspect, number)
 	} else if socket, err := ps.bind(netip.AddrPortFrom(netip.Addr{}, number)); err != nil {
 		q.suspect = append(q.suspect, number)
 	} else {
@@ -355,13 +375,20 @@ func (ps *ports) settleOne(now time.Time) bool {
 	}
 	p.unsettled = false
 	ps.past[p.local.Port()] = p.history
-	if q := &ps.queue; ps.yielded {
-		q.owed = append(q.owed, p.local.Port())
-	} else {
-		q.idle = append(q.idle, p.local.Port())
+	if !ps.keepLocked(p) {
+		ps.requeueLocked(p.local.Port())
 	}
 	ps.dropLocked(p)
 	return true
+}
+
+// requeueLocked puts a settled port at the back of the queue, which may be the head's by now.
+func (ps *ports) requeueLocked(number uint16) {
+	if q := &ps.queue; ps.yielded {
+		q.owed = append(q.owed, number)
+	} else {
+		q.idle = append(q.idle, number)
+	}
 }
 
 func (ps *ports) dropLocked(p *port) {
