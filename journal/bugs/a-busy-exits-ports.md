@@ -39,4 +39,8 @@ and whoever had the disk could put the same question to it. The share of address
 | Name only the servers that had most ports | One user can be the cause, so the disk would name a server that this user chose. |
 | Keep one filter of the last five minutes' peers in other exits' memory, and hand it over in an upgrade | It keeps the disk clean. But after a crash it must lack no peer, so each first datagram to a new peer would wait for another exit. For upgrades alone it is sound, and needs a new message with each loan and return. |
 
+**An attempt that failed.** We held back an eighth of the ports, and gave a server that had used the others only four of those, and then one every 10 s. That needs nothing more on the disk, and the test passed.
+But every server then runs out sooner, with no restart too, and after a restart a busy server of the same class still gets only that trickle. One account at 30 flows a second lost 1,136 flows after a restart, where it had lost none,
+and after an upgrade from an earlier release a server got 4 of the 50 usable ports. That is worse than the bug, so it was undone.
+
 **Tests:** `TestABusyOlderProcessLeavesTheHeadItsPorts`, `TestABusyExitStillHasPortsAfterARestartOrAnUpgrade`, `TestPortsThatRestFromEverybodyHoldUpNoOthers`, `TestAnEarlierReleaseIsLentNoPortThatRests`.
