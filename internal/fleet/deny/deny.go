@@ -10,6 +10,7 @@ import (
 	"math"
 	"net"
 	"net/netip"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -62,14 +63,20 @@ func parsePorts(text string) (ports, bool) {
 	return ports{uint16(first), uint16(last)}, firstErr == nil && lastErr == nil && 0 < first && first <= last
 }
 
+// Real hosts have underscores, and hyphens where the standard has none, as in r3---sn.googlevideo.com.
+var (
+	asBrowsersDo  = idna.New(idna.MapForLookup(), idna.StrictDomainName(false), idna.CheckHyphens(false))
+	domainPattern = regexp.MustCompile(`^\w[\w-]*(\.[\w-]+)*$`)
+)
+
 func parseHost(text string) (host, bool) {
 	if ip, err := netip.ParseAddr(text); err == nil {
 		return host{prefix: netip.PrefixFrom(ip.Unmap(), ip.Unmap().BitLen())}, true
 	} else if prefix, err := netip.ParsePrefix(text); err == nil {
 		return host{prefix: prefix.Masked()}, !prefix.Addr().Is4In6()
 	}
-	domain, err := idna.Lookup.ToASCII(strings.TrimSuffix(text, "."))
-	return host{domain: domain}, err == nil && strings.Trim(domain, "0123456789.-") != "" && !slices.Contains(strings.Split(domain, "."), "")
+	domain, err := asBrowsersDo.ToASCII(strings.TrimSuffix(text, "."))
+	return host{domain: domain}, err == nil && strings.Trim(domain, "0123456789.-") != "" && domainPattern.MatchString(domain)
 }
 
 // String gives each rule one spelling.
