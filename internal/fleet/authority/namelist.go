@@ -18,6 +18,12 @@ var (
 	// headingPattern is what people write above a column of names.
 	headingPattern = regexp.MustCompile(`(?i)^((user|account|full|display|member|staff)[ _-]?)?(names?|ids?)$|` +
 		`^(users?|accounts?|logins?|handles?|members?|e-?mails?|e-?mail[ _]address|phones?|phone[ _]number)$`)
+	// A column with a heading of detailPattern holds the names only if none has one of
+	// rivalPattern, which includes those in other scripts.
+	detailPattern    = regexp.MustCompile(`(?i)ids?$|mail|phone`)
+	rivalPattern     = regexp.MustCompile(`(?i)name|^(customers?|clients?|subscribers?|telegram|nick)$|[^\p{Latin}\PL]`)
+	rowNumberPattern = regexp.MustCompile(`^\d{1,3}$`)
+
 	firstRowPattern = regexp.MustCompile(`(?m)^[ \t]*("[^"]*"|[^#\s])("[^"]*"|.)*`)
 	quotedPattern   = regexp.MustCompile(`"[^"]*"`)
 )
@@ -103,6 +109,8 @@ func (l *nameList) add(cells []string) error {
 		return fmt.Errorf("there is nothing under the heading %q", l.heading)
 	case slices.ContainsFunc(cells[min(l.width, len(cells)):], isFilled) || l.column > 0 && len(cells) < l.width:
 		return fmt.Errorf("the line has %d columns and the heading's has %d, so it is not clear which is the name", len(cells), l.width)
+	case len(l.names) == 0 && len(filled) > 1 && detailPattern.MatchString(l.heading) && rowNumberPattern.MatchString(cells[l.column]):
+		return fmt.Errorf(`the column %q seems to number the rows: head the right one "name"`, l.heading)
 	default:
 		name = cells[l.column]
 	}
@@ -124,9 +132,11 @@ func isName(cell string) bool { return strings.EqualFold(cell, "name") }
 // head picks the column that is headed "name", or else the only one that could be meant.
 func (l *nameList) head(cells, filled []string) error {
 	l.alone = len(filled) == 1
-	likely := slices.DeleteFunc(filled, func(cell string) bool { return !headingPattern.MatchString(cell) })
+	likely := slices.DeleteFunc(slices.Clone(filled), func(cell string) bool { return !headingPattern.MatchString(cell) })
 	if exact := slices.DeleteFunc(slices.Clone(likely), func(cell string) bool { return !isName(cell) }); len(exact) > 0 {
 		likely = exact
+	} else if len(likely) == 1 && detailPattern.MatchString(likely[0]) {
+		likely = append(likely, slices.DeleteFunc(filled, func(cell string) bool { return !rivalPattern.MatchString(cell) })...)
 	}
 	if len(likely) > 1 {
 		return fmt.Errorf(`the columns %q could each hold the names: head only the right one "name"`, likely)

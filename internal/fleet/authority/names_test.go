@@ -76,3 +76,19 @@ func TestASheetsTitleIsNotTakenForItsHeading(t *testing.T) {
 		}
 	}
 }
+
+func TestAnotherColumnIsNotTakenForTheNames(t *testing.T) {
+	for _, text := range []string{"ID,Kunde\n1,ada\n", "Customer name,Email\nada,a@b.c\n", "Telegram,Phone\n@ada,+15555550100\n", "имя,email\nada,a@b.c\n"} {
+		if names, _, err := ReadNames(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), `"name"`) {
+			t.Errorf("%q gives %q, %v", text, names, err)
+		}
+	}
+	for text, want := range map[string]string{
+		"id\n1\n": "1", "name,plan\n1,gold\n": "1", "user id,plan\n5550100123,gold\n": "5550100123",
+		"No,Email,Plan\n1,a@b.c,gold\n": "a@b.c", "First name,Username\nAda,ada\n": "ada",
+	} {
+		if names, _, err := ReadNames(strings.NewReader(text)); !slices.Equal(names, []string{want}) {
+			t.Errorf("%q gives %q, %v", text, names, err)
+		}
+	}
+}

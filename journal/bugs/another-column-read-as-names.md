@@ -1,0 +1,16 @@
+# Row numbers or addresses were read as the accounts' names
+
+**Found by** an independent tester of the operator's tools, a model, as a lead.
+
+**How it showed.** A names file headed `ID,Kunde` gave the name `1`, and one headed `Customer name,Email` gave the e-mail address.
+
+**Cause.** The only heading that the reader knew was taken for that of the names, whatever stood beside it.
+
+**Fix.** A column of ids, e-mail addresses or phone numbers is refused as ambiguous if it stands beside others and begins with a number under 1,000, or if another heading suggests names or is not in Latin script.
+To refuse every such column lost, since a file headed `email,plan` has always worked.
+
+**Cost.** A file that did mean such a column must now head it `name`.
+
+**What remains.** With `Kunde,Email` the addresses are still read, since no list has every language's words. The command prints the heading that it chose.
+
+**Test.** `TestAnotherColumnIsNotTakenForTheNames` was seen to fail without the fix.
