@@ -24,3 +24,5 @@ Where two exits share an address, an account gets about 17 flows a second of the
 
 **Tests.** `TestOneAccountGetsThirtyNewFlowsASecondToOneServer`, `TestAnAccountKeepsUpThirtyFlowsASecondToOneServer` and `TestAdvancesAreSharedAndLeaveOthersTheirPorts` were seen to fail without the advance.
 `TestAGreedyAccountGoesRoundItsOwnPortsAndGivesThemBack` failed when no port was kept, and `TestAnAccountKeepsNoPortThatItTookFromAnother` when any was. In the tester's case, 450 of the last 450 flows are now answered.
+
+Repeated runs on crowded cores showed that a flow which needed an advance was dropped if the reserved ports ran out just then. It now waits for the next record, as others do. `TestAFlowThatNeedsAnAdvanceWaitsForTheNextRecord` failed before that.

@@ -187,3 +187,14 @@ func TestAnAccountKeepsNoPortThatItTookFromAnother(t *testing.T) {
 		t.Errorf("it keeps %d ports", len(kept))
 	}
 }
+
+func TestAFlowThatNeedsAnAdvanceWaitsForTheNextRecord(t *testing.T) {
+	c := newChurn(t)
+	ps := c.head.ports
+	for ps.fresh.Allow(0, 1, freshGap, freshBurst) {
+	}
+	ps.withheld.add(ps.queue.reserved...)
+	if _, coming := ps.open(c.now, User{Account: 1}, loopback.Source, somePeer(popular)); !coming {
+		t.Error("its datagram is dropped, though only the reserved ports are unusable")
+	}
+}

@@ -137,10 +137,7 @@ func (ps *ports) open(now time.Time, user User, from netip.Addr, to netip.AddrPo
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	p, spent := ps.freshLocked(now, user.Account, from, to)
-	if p == nil && ps.comingLocked() {
-		ps.want()
-		return nil, true
-	} else if p == nil {
+	if p == nil && !ps.comingLocked() {
 		p = ps.reuseLocked(now, user, from, to)
 	}
 	if p == nil && spent {
@@ -148,6 +145,9 @@ func (ps *ports) open(now time.Time, user User, from netip.Addr, to netip.AddrPo
 	}
 	if p != nil {
 		p.user = user
+	} else if ps.comingLocked() {
+		ps.want()
+		return nil, true
 	}
 	return p, false
 }
