@@ -116,6 +116,7 @@ func TestAnExitThatStopsWithALastCopyIsNotCalledGoneAtOnce(t *testing.T) {
 	defer primary.Close()
 	neighbour := func() mesh.Neighbour { n, _ := primary.mesh.Neighbour(x.self.ID); return n }
 	r.awaitReady(primary)
+	eventually(t, "a vigil", func() bool { return x.mesh.WatchedBy(primary.self.ID) })
 
 	x.beginDrain().step()
 	eventually(t, "word of the stop", func() bool { return neighbour().Returning })
@@ -185,6 +186,7 @@ func TestAnExitThatStopsAtOnceStillSaysThatItHasALastCopy(t *testing.T) {
 	primary := must(Start(r.exits[0].cfg))
 	defer primary.Close()
 	r.awaitReady(primary)
+	eventually(t, "a vigil", func() bool { return x.mesh.WatchedBy(primary.self.ID) })
 
 	x.Drain()
 	var n mesh.Neighbour

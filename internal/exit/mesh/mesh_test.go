@@ -107,7 +107,7 @@ func linked(t *testing.T, first int) (watched, witness *node) {
 	watched, witness = ends[first], ends[1-first]
 	watched.awaitPeers(t, 1)
 	witness.awaitPeers(t, 1)
-	testkit.Eventually(t, "a vigil", func() bool { _, held := watched.held.Load(witness.cfg.Self.ID); return held })
+	testkit.Eventually(t, "a vigil", func() bool { return watched.WatchedBy(witness.cfg.Self.ID) })
 	return watched, witness
 }
 

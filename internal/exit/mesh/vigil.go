@@ -57,6 +57,12 @@ func (m *Mesh) sawDeath(exit uint16) bool {
 	return m.vigils[exit] != nil && m.vigils[exit].died.Load()
 }
 
+// WatchedBy reports whether that exit keeps a vigil over this process, and so would see it die.
+func (m *Mesh) WatchedBy(exit uint16) bool {
+	_, held := m.held.Load(exit)
+	return held
+}
+
 // keepVigil makes the connection, and reports whether the other process ended it.
 func (m *Mesh) keepVigil(ctx context.Context, peer standby.Peer) (ended bool) {
 	addr, known := m.addrOf(peer.ID)
