@@ -22,6 +22,7 @@ On real processes, radvd 2.19 and dnsmasq 2.90 had run for 90 s, and the hosts o
 **Cost.** A LAN whose subnet the machine does not advertise gets only replies, until up to 5 s after one of its hosts has sent through the machine. The ping used to find most of those.
 A silent LAN has the settings and the packets of the link in `TestASecondProvidersLinkWithAPrivateAddressIsNoLAN`, so only a probe could tell them apart.
 `TestASilentLANsPublicSubnetIsReached` and `TestASilentLANIsWholeIfItsRouterStartsWithItsLineDown` are expected to fail. They keep what two tests asked before LANs were known by their hosts.
+Each subnet in doubt takes 32 more rules in each of two tables. With 60 silent LANs, a tester of the fix, a model, saw the client use 3.1 s of CPU in 10 s soon after its start, where it had used 0.6 s (one run each).
 
 **Still open.** A radvd that advertises every prefix of the port, the provider's too, makes the machine a router for that subnet in fact, and is believed.
 

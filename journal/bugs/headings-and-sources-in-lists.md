@@ -7,6 +7,7 @@
 **Cause.** Any bare word is a top-level domain, and `src` was passed over like options that do not change a rule's meaning.
 
 **Fix.** Both are errors that name their line. Only seven words count as headings, and only as the first entry of a direct list, since lists of blocked top-level domains have those words too.
+A tester of the fix, a model, got a heading through under a title or an empty cell, so those no longer count as entries.
 
 **Cost.** A client with such a list does not start until the line is changed. The same heading in a block list still blocks that top-level domain.
 

@@ -25,6 +25,7 @@ No fix was built for these. Each drops traffic where the other choice would let 
 
 | Test | Why it stays |
 |---|---|
+| `TestGuestsWhoseRuleHasALastResortAreNotCutOff` | A rule that refuses the same guests next may mean that they are to use that one route or none |
 | `TestAPrivateRouteThatComesAfterACrashIsTaken` | We found nothing beyond [the four options](a-private-route-after-a-crash.md) |
 | `TestAPrivateSubnetThatIsRoutedByMarkIsReached` | Sparing marks [leaked, and was undone](what-the-fixes-of-lans-broke.md) |
 | `TestAGuestWithManyOldAddressesStillReachesNewOnes` | Its packets are those of a guest that guesses 40 times and is then right |

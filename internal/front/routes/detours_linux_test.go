@@ -128,3 +128,14 @@ func TestAProhibitionHoldsBesideARuleAheadOfAllOurs(t *testing.T) {
 		}
 	}
 }
+
+func TestGuestsWhoseRuleHasALastResortAreNotCutOff(t *testing.T) {
+	testkit.KnownIssue(t, `^exit status 1|192\.0\.2\.1 from|^cache$`, "with --tun, a rule that sends guests to another default route cuts them off if a rule after it refuses them")
+	if !isolate(t) {
+		return
+	}
+	ip(t, "rule add pref 200 from 192.168.7.0/24 lookup main")
+	ip(t, "rule add pref 201 from 192.168.7.0/24 prohibit")
+	capture(t)
+	expectByDevice(t, "192.0.2.1 from 192.168.7.2")
+}

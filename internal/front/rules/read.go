@@ -9,6 +9,8 @@ import (
 	"strings"
 	"unicode"
 
+	"golang.org/x/net/publicsuffix"
+
 	"larchway.example/larchway/internal/base/textfile"
 )
 
@@ -63,7 +65,7 @@ func (l list) read(r io.Reader) error {
 
 func (l *list) add(line string) error {
 	s, action, isFirst := l.set, l.action, !l.begun
-	l.begun = true
+	l.begun = l.begun || namesAnything(unquote(line))
 	if err := l.checkPolicy(unquote(line)); err != nil {
 		return err
 	}
@@ -120,6 +122,12 @@ func (l *list) add(line string) error {
 
 // headings are the top-level domains that a spreadsheet may have above its sites.
 var headings = []string{"domains", "host", "link", "name", "network", "site", "website"}
+
+// namesAnything is false for a title or an empty cell, which may stand above a heading.
+func namesAnything(entry string) bool {
+	_, isOfficial := publicsuffix.PublicSuffix(strings.ToLower(entry))
+	return isOfficial || strings.ContainsAny(entry, ".:")
+}
 
 // cutNote removes what follows a semicolon. That begins a note in some lists, but a spreadsheet
 // puts it between columns. So the entry must plainly be one, and the note plainly not.

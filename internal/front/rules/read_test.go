@@ -190,7 +190,7 @@ func TestAClashRuleForSourcesIsNoRuleForDestinations(t *testing.T) {
 func TestAColumnsHeadingSendsNoTopLevelDomainDirect(t *testing.T) {
 	for text, loads := range map[string]bool{
 		"site\na.test": false, "# exported\n\"Website\"\na.test": false, "Host;\na.test": false, "network\n192.0.2.0/24": false,
-		"ir\nsite": true, ".site": true, "sites\na.test": true,
+		"Banks\nSite\na.test": false, "\"\"\nSite\na.test": false, "a.test\nsite": true, "ir\nsite": true, ".site": true, "sites\na.test": true,
 	} {
 		if err := new(Set).ReadList(Direct, strings.NewReader(text), nil); (err == nil) != loads {
 			t.Errorf("%q: %v", text, err)
