@@ -6,6 +6,7 @@ import (
 
 	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/dial"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/pilot/failover"
@@ -77,3 +78,9 @@ func (p *Pilot) Advise(now Time, body []byte) { p.learnAdvice(now, body) }
 
 // Joined reports whether a session has a path through l.
 func (p *Pilot) Joined(l *Link) bool { return l.l.Path == pool.Delivers }
+
+func (l *Link) Route() dial.Route               { return l.l.Route }
+func (p *Pilot) OnPreferredUplink(l *Link) bool { return l.l.Uplink == p.pool.Preferred }
+
+// Reroute has l pass for a carrier that was dialled by that route.
+func (p *Pilot) Reroute(l *Link, route dial.Route) { l.l.Route, l.l.Uplink = route, p.uplinkOf(route) }

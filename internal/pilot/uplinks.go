@@ -43,29 +43,49 @@ func (p *Pilot) numberUplinks(now Time, routes map[netip.Addr][]dial.Route) {
 	if u.several = u.several || u.standby || len(all) > 1; !u.several || len(all) == 0 {
 		return
 	}
-	known := map[netip.Addr]dial.UplinkID{}
-	for i, r := range u.routes {
-		known[r.Source] = u.ids[i]
+	known := map[dial.Route]dial.UplinkID{}
+	for i, old := range u.routes {
+		if r, ok := u.successor(old, all); ok {
+			known[r] = u.ids[i]
+		}
 	}
 	for _, l := range p.links {
-		if i := slices.IndexFunc(all, func(r dial.Route) bool { return r.Source == l.Route.Source }); i >= 0 {
-			if l.Route.Device == "" && all[i].Device != "" && p.pool.InUse && l.Alive() {
+		if r, ok := u.successor(l.Route, all); ok {
+			if l.Route.Device == "" && r.Device != "" && p.pool.InUse && l.Alive() {
 				l.demotedTo = now + demotionSign
 			}
-			known[l.Route.Source], l.Route.Device = l.Uplink, all[i].Device
+			known[r], l.Route.Device = l.Uplink, r.Device
 		}
 	}
 	p.leaveWithdrawn(now, routes)
 	var ids []dial.UplinkID
 	for _, r := range all {
-		id, ok := known[r.Source]
-		taken := func(o dial.Route) bool { other, ok := known[o.Source]; return ok && other == id }
+		id, ok := known[r]
+		taken := func(o dial.Route) bool { other, ok := known[o]; return ok && other == id }
 		for slices.Contains(ids, id) || !ok && slices.ContainsFunc(all, taken) {
 			id, ok = id+1, false
 		}
 		ids = append(ids, id)
 	}
 	u.routes, u.ids, p.pool.Preferred = all, ids, ids[0]
+}
+
+// successor returns which of the present routes leaves by the same uplink as an older one. The preferred route names
+// no device, so that goes by the address. Where two routers have leased the same one, only an unchanged route will do.
+func (u *uplinks) successor(old dial.Route, present []dial.Route) (dial.Route, bool) {
+	shared := sharesSource(old, present) || sharesSource(old, u.routes)
+	for _, r := range present {
+		if r.Source == old.Source && (!shared || r.Device == old.Device) {
+			return r, true
+		}
+	}
+	return dial.Route{}, false
+}
+
+// sharesSource reports whether several routes have r's address.
+func sharesSource(r dial.Route, routes []dial.Route) bool {
+	same := func(o dial.Route) bool { return o.Source == r.Source }
+	return slices.ContainsFunc(routes[slices.IndexFunc(routes, same)+1:], same)
 }
 
 // leaveWithdrawn ends the carriers on uplinks that the system no longer offers. Their bound sockets would go round
