@@ -110,14 +110,22 @@ func (s *Situation) cost(w *want, way ways.Way) (cost float64, rested Time) {
 // that freezes: a few kilobytes resume a session and bring new addresses.
 func (s *Situation) wear(r *fleet.Relay, kind carrier.Kind) float64 {
 	switch e, fleets := s.History.Record.At(s.Now, ways.PlaceOf(r)), s.Directory.Advice(r.Addr, kind).Verdict; {
-	case e != nil && e.Outcome == dial.Unreachable || fleets == advice.Blocked:
+	case e != nil && e.Outcome == dial.Unreachable && !s.wasOnlyDown(e) || fleets == advice.Blocked:
 		return 2 * costBlocked
-	case e != nil && e.Outcome == dial.Froze || fleets == advice.Freezes:
+	case s.History.downAtCDN(r):
+		return costBlocked
+	case e != nil && (e.Outcome == dial.Froze || e.Outcome == dial.Unreachable) || fleets == advice.Freezes:
 		return 1
 	case e != nil:
 		return costBlocked
 	}
 	return 0
+}
+
+// wasOnlyDown reports whether a relay failed behind a CDN at which another works, so that no censor was to blame.
+func (s *Situation) wasOnlyDown(e *ways.Entry) bool {
+	works := func(o ways.Entry) bool { return o.Addr == e.Addr && o.Outcome == dial.Proven }
+	return e.Host != "" && slices.ContainsFunc(s.History.Record.Entries(), works)
 }
 
 // suspicion ranks a way by the evidence against its traits, whichever relays that came from.

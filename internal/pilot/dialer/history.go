@@ -35,6 +35,7 @@ type History struct {
 	fruitless int                    // since a relay last accepted a carrier
 	attempts  int                    // likewise, but fewer once one is answered or the network changes
 	last      Time                   // when the last began
+	down      []ways.Place           // see downAtCDN
 	lastOf    [carrier.NumKinds]Time // by kind
 	lost      Time                   // when a carrier last failed
 	returned  Time                   // when one last came back
@@ -217,7 +218,7 @@ func (h *History) Changed(now Time, p *pool.Pool, c *pool.Carrier, from pool.Sta
 		if from == pool.Dialing && h.silent.IsValid() {
 			h.Avoid(now, h.silent) // the link may well have been up for the dial before
 		}
-		h.silent, h.fresh, h.unmirrored = netip.AddrPort{}, nil, 0
+		h.silent, h.fresh, h.unmirrored, h.down = netip.AddrPort{}, nil, 0, nil
 		delete(h.demerit, ways.Place{Addr: c.Relay.Addr})
 		if delete(h.demerit, ways.PlaceOf(&c.Relay)); from == pool.Dialing {
 			h.device = c.Route.Device
@@ -245,6 +246,9 @@ func (h *History) Changed(now Time, p *pool.Pool, c *pool.Carrier, from pool.Sta
 		if !c.Kind.Ordered() && c.Answered && !c.Confirmed && from != pool.Failed && now > c.Dialled+shortDial {
 			h.shortLived++ // its handshake may have used up the allowance
 			h.countFreezes(now, p, 0)
+		}
+		if place := faulty(c).Place(); from == pool.Dialing && place.Host != "" && !h.downAtCDN(&c.Relay) {
+			h.down = append(h.down, place)
 		}
 		if !c.Answered && !c.Judged {
 			h.silent = c.Relay.Addr
@@ -326,6 +330,9 @@ func (h *History) demerits(now Time, r *fleet.Relay) float64 {
 	}
 	return 0
 }
+
+// downAtCDN reports whether r's CDN has answered a dial for it in vain since a carrier last came up.
+func (h *History) downAtCDN(r *fleet.Relay) bool { return slices.Contains(h.down, ways.PlaceOf(r)) }
 
 // Judged takes the outcome of c, which is or was in p.
 func (h *History) Judged(now Time, p *pool.Pool, c *pool.Carrier, outcome dial.Outcome) {

@@ -3,6 +3,7 @@ package dialer
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -154,6 +155,25 @@ func TestEachUplinkHasALastTryOfEachSortOfRelay(t *testing.T) {
 		}
 		if len(tries) != 4 || !s.Censored() {
 			t.Errorf("after %v, the tries over TCP are %v; a parked flow gives up its places: %t", kind, tries, s.Censored())
+		}
+	}
+}
+
+func TestAnOutageTriesEveryRelayAtACDNBeforeAnyTwice(t *testing.T) {
+	for luck := range uint64(20) {
+		s, restarted := behindOneCDN(luck, 0)
+		used := &pool.Carrier{Dial: pool.Dial{Relay: s.Directory.Relays()[1], Kind: carrier.TLS}, Answered: true}
+		s.History.Judged(0, s.Pool, restarted, dial.Unreachable)
+		s.History.Judged(0, s.Pool, used, dial.Proven)
+		var dialled []fleet.NodeID
+		for range s.Directory.Relays() {
+			r, _ := s.best(&want{Plan: Plan{Mode: Outage, Dial: used.Dial}, urgent: true, blocked: true})
+			refused := &pool.Carrier{Dial: pool.Dial{Relay: *r, Kind: carrier.TLS}, Answered: true, State: pool.Closed}
+			s.History.Changed(s.Now, s.Pool, refused, pool.Dialing)
+			dialled = append(dialled, r.ID)
+		}
+		if !slices.Equal(dialled, []fleet.NodeID{3, 1, 2}) {
+			t.Errorf("luck %d: the dials go to %v", luck, dialled)
 		}
 	}
 }
