@@ -54,6 +54,7 @@ type Session struct {
 	entered   Time // when this epoch began
 	heard     Time // the primary's last authentic word
 	answered  Time // its last answer to a Hello
+	woke      Time // its first packet after it was called dead, and before it has answered
 	sparesAt  Time // until then, one carrier that delivers is enough
 	notBefore Time // the primary asked for no Hello until then
 

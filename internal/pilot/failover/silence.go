@@ -72,10 +72,14 @@ func (s *Session) dropQuestions(now Time) {
 
 // weighWord follows a packet from a primary that still does not deliver. That
 // starts the case afresh, unless it has long sent without answering: then only the
-// way to it may be cut, and what relays have said of that must stand.
+// way to it may be cut, and what relays have said of that must stand. One that was
+// called dead may have just woken, so its time runs from the first packet after that.
 func (s *Session) weighWord(now Time) {
 	lastAnswer := max(s.Changed, s.answered, s.Core.Worked())
-	deaf := s.heard >= lastAnswer+deafAfter && s.primaryStatus <= saidAlive
+	if s.primaryStatus > saidAlive && s.woke <= lastAnswer {
+		s.woke = s.heard
+	}
+	deaf := s.heard >= lastAnswer+deafAfter && (s.primaryStatus <= saidAlive || s.heard >= s.woke+deafAfter)
 	if deaf && s.unreached {
 		s.of = s.heard
 		return
