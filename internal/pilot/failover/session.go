@@ -71,6 +71,7 @@ type Session struct {
 	unhurried bool // its exit has asked it to leave, with no deadline
 	former    bool // it drains, and the log is about a later session
 	flows     flows
+	overtime  overtime
 	leaveBy   Time // set once it has said goodbye
 }
 
@@ -207,6 +208,7 @@ func (s *Session) plan(now Time) {
 	s.planOutlived(now)
 	s.planLapse(now)
 	s.keepPlace(now)
+	s.planOvertime(now)
 	switch {
 	case s.planLeaving(now):
 		return
