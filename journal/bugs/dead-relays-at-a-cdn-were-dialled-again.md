@@ -7,8 +7,10 @@
 **Cause.** An outage's dials go to the relay that a censor is least likely to have blocked. The one that had restarted counted as blocked, and a dead one that the client had never used as the best.
 The CDN's refusals changed that very slowly, since each also counts half against the other relays at its address.
 
-**Fix.** A relay that its CDN has refused in this outage counts as used. One that failed earlier, while another at its address worked, was only down, and comes before those that have just been lost.
+**Fix.** The client remembers in which order a CDN has refused its relays since a carrier last came up. An urgent dial to that address goes to one that has not been refused, or else to the one refused longest ago.
 
-**Cost.** A relay that has long been dead behind a CDN gets one early dial in an outage.
+**What failed.** We first changed only the relays' ranks. Every client then came back, but 7 of 22 took 18 to 51 s, since they first dialled the relays that they had just lost.
+
+**Cost.** If all relays in use at a CDN restart together, one that has long been dead there is dialled before them.
 
 **Test.** `TestAnOutageTriesEveryRelayAtACDNBeforeAnyTwice` was seen to fail without the fix.

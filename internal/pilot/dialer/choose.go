@@ -110,22 +110,14 @@ func (s *Situation) cost(w *want, way ways.Way) (cost float64, rested Time) {
 // that freezes: a few kilobytes resume a session and bring new addresses.
 func (s *Situation) wear(r *fleet.Relay, kind carrier.Kind) float64 {
 	switch e, fleets := s.History.Record.At(s.Now, ways.PlaceOf(r)), s.Directory.Advice(r.Addr, kind).Verdict; {
-	case e != nil && e.Outcome == dial.Unreachable && !s.wasOnlyDown(e) || fleets == advice.Blocked:
+	case e != nil && e.Outcome == dial.Unreachable || fleets == advice.Blocked:
 		return 2 * costBlocked
-	case s.History.downAtCDN(r):
-		return costBlocked
-	case e != nil && (e.Outcome == dial.Froze || e.Outcome == dial.Unreachable) || fleets == advice.Freezes:
+	case e != nil && e.Outcome == dial.Froze || fleets == advice.Freezes:
 		return 1
-	case e != nil:
+	case e != nil || s.History.downAtCDN(r) > 0:
 		return costBlocked
 	}
 	return 0
-}
-
-// wasOnlyDown reports whether a relay failed behind a CDN at which another works, so that no censor was to blame.
-func (s *Situation) wasOnlyDown(e *ways.Entry) bool {
-	works := func(o ways.Entry) bool { return o.Addr == e.Addr && o.Outcome == dial.Proven }
-	return e.Host != "" && slices.ContainsFunc(s.History.Record.Entries(), works)
 }
 
 // suspicion ranks a way by the evidence against its traits, whichever relays that came from.
@@ -292,7 +284,23 @@ func (s *Situation) best(w *want) (best *fleet.Relay, ready Time) {
 			best, lowest = &relays[i], cost
 		}
 	}
+	if best != nil && w.urgent {
+		best = s.nextAtCDN(best)
+	}
 	return best, ready
+}
+
+// nextAtCDN has the relays at r's address take turns while their CDN says that they are down. What a censor
+// has done is the same for them all, so older word of each is worth less than that.
+func (s *Situation) nextAtCDN(r *fleet.Relay) *fleet.Relay {
+	relays := s.Directory.Relays()
+	for i := range relays {
+		o := &relays[i]
+		if o.Addr == r.Addr && s.History.downAtCDN(o) < s.History.downAtCDN(r) && s.carrierTo(o) == nil && !s.leadsNowhere(*o) {
+			r = o
+		}
+	}
+	return r
 }
 
 // canWait reports whether w is neither one of a session's last dials, nor one that an outage is due.

@@ -247,8 +247,8 @@ func (h *History) Changed(now Time, p *pool.Pool, c *pool.Carrier, from pool.Sta
 			h.shortLived++ // its handshake may have used up the allowance
 			h.countFreezes(now, p, 0)
 		}
-		if place := faulty(c).Place(); from == pool.Dialing && place.Host != "" && !h.downAtCDN(&c.Relay) {
-			h.down = append(h.down, place)
+		if from == pool.Dialing {
+			h.noteDown(c) // a CDN may take long to give up on a machine that is off
 		}
 		if !c.Answered && !c.Judged {
 			h.silent = c.Relay.Addr
@@ -288,6 +288,7 @@ func (h *History) contrast(now Time, p *pool.Pool) {
 // Rejected says that a server has answered c's hello, and was not the relay or did not admit it.
 // Nothing that a censor saw of that dial stopped it.
 func (h *History) Rejected(c *pool.Carrier) {
+	h.noteDown(c)
 	for i := range h.tries {
 		if t := &h.tries[i]; t.Way == WayOf(&c.Dial) {
 			t.stage = ways.Allowance
@@ -331,8 +332,15 @@ func (h *History) demerits(now Time, r *fleet.Relay) float64 {
 	return 0
 }
 
-// downAtCDN reports whether r's CDN has answered a dial for it in vain since a carrier last came up.
-func (h *History) downAtCDN(r *fleet.Relay) bool { return slices.Contains(h.down, ways.PlaceOf(r)) }
+func (h *History) noteDown(c *pool.Carrier) {
+	if place := faulty(c).Place(); place.Host != "" {
+		h.down = append(slices.DeleteFunc(h.down, func(p ways.Place) bool { return p == place }), place)
+	}
+}
+
+// downAtCDN ranks the relays that have failed behind a CDN that answered, since a carrier last came up.
+// The latest is highest, and all others are zero.
+func (h *History) downAtCDN(r *fleet.Relay) int { return slices.Index(h.down, ways.PlaceOf(r)) + 1 }
 
 // Judged takes the outcome of c, which is or was in p.
 func (h *History) Judged(now Time, p *pool.Pool, c *pool.Carrier, outcome dial.Outcome) {

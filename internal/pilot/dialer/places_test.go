@@ -162,17 +162,21 @@ func TestEachUplinkHasALastTryOfEachSortOfRelay(t *testing.T) {
 func TestAnOutageTriesEveryRelayAtACDNBeforeAnyTwice(t *testing.T) {
 	for luck := range uint64(20) {
 		s, restarted := behindOneCDN(luck, 0)
-		used := &pool.Carrier{Dial: pool.Dial{Relay: s.Directory.Relays()[1], Kind: carrier.TLS}, Answered: true}
-		s.History.Judged(0, s.Pool, restarted, dial.Unreachable)
-		s.History.Judged(0, s.Pool, used, dial.Proven)
+		used := &pool.Carrier{Dial: pool.Dial{Relay: s.Directory.Relays()[1], Kind: carrier.TLS}, Answered: true, Confirmed: true, Judged: true}
+		s.History.Record.Note(0, WayOf(&restarted.Dial), dial.Unreachable)
+		s.History.Record.Note(0, WayOf(&used.Dial), dial.Proven)
+		used.State = pool.Closed
+		s.History.Rejected(used)
+		s.History.Changed(s.Now, s.Pool, used, pool.Failed)
 		var dialled []fleet.NodeID
-		for range s.Directory.Relays() {
-			r, _ := s.best(&want{Plan: Plan{Mode: Outage, Dial: used.Dial}, urgent: true, blocked: true})
+		for range 2 * len(s.Directory.Relays()) {
+			r, _ := s.best(&want{Plan: Plan{Mode: Outage, Dial: used.Dial}, urgent: true, blocked: luck%2 == 0})
 			refused := &pool.Carrier{Dial: pool.Dial{Relay: *r, Kind: carrier.TLS}, Answered: true, State: pool.Closed}
+			s.History.Rejected(refused)
 			s.History.Changed(s.Now, s.Pool, refused, pool.Dialing)
 			dialled = append(dialled, r.ID)
 		}
-		if !slices.Equal(dialled, []fleet.NodeID{3, 1, 2}) {
+		if dialled[0] == dialled[1] || slices.Index(dialled, used.Relay.ID) != 2 || !slices.Equal(dialled[:3], dialled[3:]) {
 			t.Errorf("luck %d: the dials go to %v", luck, dialled)
 		}
 	}
