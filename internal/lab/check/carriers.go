@@ -170,8 +170,8 @@ func (c *client) passes(k carrier, t time.Time) bool {
 	_, frozen := overlapping(freezesOf(latest), t, t)
 	_, dark := overlapping(c.blackouts, t, t)
 	return !frozen && !dark && !slices.ContainsFunc(c.relays, func(s span) bool {
-		// A relay that has restarted knows the carrier no more.
-		return s.by.Fault.Target == first.Flow.Dst && (s.covers(t) && s.by.Fault.Kind == history.Pause || s.isCrash() && s.overlaps(first.Time, t))
+		// A relay that has restarted knows the carrier no more, unless it was back in time to answer the dial.
+		return s.by.Fault.Target == first.Flow.Dst && (s.covers(t) && s.by.Fault.Kind == history.Pause || s.isCrash() && s.overlaps(earlier(k.from, t), t))
 	})
 }
 

@@ -191,7 +191,7 @@ func (c *client) mayAnswer(from, to time.Time) bool {
 		}
 		moments := []time.Time{later(from, k.from)}
 		for _, r := range between(c.flows, from, to) {
-			moments = append(moments, r.Time)
+			moments = append(moments, r.Time, r.Time.Add(time.Nanosecond)) // a freeze covers the moment of its thaw
 		}
 		for _, s := range c.relays {
 			moments = append(moments, s.to.Add(time.Nanosecond))

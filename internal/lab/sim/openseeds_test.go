@@ -56,3 +56,13 @@ func TestAFailoverNeedsNoDialThoughTheCopyMovesMeanwhile(t *testing.T) {
 	t.Parallel()
 	rerun(t, "failover", 910000010)
 }
+
+func TestTheCheckerKnowsACarrierThatWasDialledWhileItsRelayWasDown(t *testing.T) {
+	t.Parallel()
+	rerun(t, "chaos", 5300446)
+}
+
+func TestTheCheckerSeesAThawThatNoOtherRecordFollows(t *testing.T) {
+	t.Parallel()
+	rerun(t, "censor", 910303)
+}
