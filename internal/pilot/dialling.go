@@ -160,6 +160,7 @@ func (p *Pilot) HandleEnded(now Time, id CarrierID, err error) {
 		if p.badCertificate = errors.Is(err, carrier.ErrCertificate); p.badCertificate || errors.Is(err, carrier.ErrRefused) {
 			p.history.Rejected(l.Carrier)
 		}
+		p.history.Ended(l.Carrier)
 		p.pool.Ended(now, l.Carrier, err)
 	}
 }

@@ -10,6 +10,7 @@ The CDN's refusals changed that very slowly, since each also counts half against
 **Fix.** The client remembers in which order a CDN has refused its relays since a carrier last came up. An urgent dial to that address goes to one that has not been refused, or else to the one refused longest ago.
 
 **What failed.** We first changed only the relays' ranks. Every client then came back, but 7 of 22 took 18 to 51 s, since they first dialled the relays that they had just lost.
+The same happened while the order counted only dials, and not the carriers that the CDN had ended.
 
 **Cost.** If all relays in use at a CDN restart together, one that has long been dead there is dialled before them.
 

@@ -284,7 +284,7 @@ func (s *Situation) best(w *want) (best *fleet.Relay, ready Time) {
 			best, lowest = &relays[i], cost
 		}
 	}
-	if best != nil && w.urgent {
+	if best != nil && w.urgent && !w.lastCall {
 		best = s.nextAtCDN(best)
 	}
 	return best, ready

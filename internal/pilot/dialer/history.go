@@ -248,7 +248,7 @@ func (h *History) Changed(now Time, p *pool.Pool, c *pool.Carrier, from pool.Sta
 			h.countFreezes(now, p, 0)
 		}
 		if from == pool.Dialing {
-			h.noteDown(c) // a CDN may take long to give up on a machine that is off
+			h.Ended(c) // a CDN may take long to give up on a machine that is off
 		}
 		if !c.Answered && !c.Judged {
 			h.silent = c.Relay.Addr
@@ -288,7 +288,6 @@ func (h *History) contrast(now Time, p *pool.Pool) {
 // Rejected says that a server has answered c's hello, and was not the relay or did not admit it.
 // Nothing that a censor saw of that dial stopped it.
 func (h *History) Rejected(c *pool.Carrier) {
-	h.noteDown(c)
 	for i := range h.tries {
 		if t := &h.tries[i]; t.Way == WayOf(&c.Dial) {
 			t.stage = ways.Allowance
@@ -332,7 +331,8 @@ func (h *History) demerits(now Time, r *fleet.Relay) float64 {
 	return 0
 }
 
-func (h *History) noteDown(c *pool.Carrier) {
+// Ended says that c was refused or ended from the other side.
+func (h *History) Ended(c *pool.Carrier) {
 	if place := faulty(c).Place(); place.Host != "" {
 		h.down = append(slices.DeleteFunc(h.down, func(p ways.Place) bool { return p == place }), place)
 	}

@@ -166,13 +166,12 @@ func TestAnOutageTriesEveryRelayAtACDNBeforeAnyTwice(t *testing.T) {
 		s.History.Record.Note(0, WayOf(&restarted.Dial), dial.Unreachable)
 		s.History.Record.Note(0, WayOf(&used.Dial), dial.Proven)
 		used.State = pool.Closed
-		s.History.Rejected(used)
+		s.History.Ended(used)
 		s.History.Changed(s.Now, s.Pool, used, pool.Failed)
 		var dialled []fleet.NodeID
 		for range 2 * len(s.Directory.Relays()) {
 			r, _ := s.best(&want{Plan: Plan{Mode: Outage, Dial: used.Dial}, urgent: true, blocked: luck%2 == 0})
 			refused := &pool.Carrier{Dial: pool.Dial{Relay: *r, Kind: carrier.TLS}, Answered: true, State: pool.Closed}
-			s.History.Rejected(refused)
 			s.History.Changed(s.Now, s.Pool, refused, pool.Dialing)
 			dialled = append(dialled, r.ID)
 		}
