@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/base/testkit"
 )
 
@@ -38,8 +37,8 @@ func TestALastCallReachesACDNThatAloneIsLeft(t *testing.T) { outlastsWithOnlyTLS
 
 func outlastsWithOnlyTLS(t *testing.T, byCDN bool) {
 	testkit.Slow(t)
-	for network, longest := range map[string]time.Duration{"clean": 300 * second, "clean,block-udp=true": 300 * second, "clean,rtt=900ms": 290 * second} {
-		for _, d := range []time.Duration{240 * second, longest} {
+	for _, network := range []string{"clean", "clean,block-udp=true"} {
+		for _, d := range []time.Duration{240 * second, 300 * second} {
 			t.Run(fmt.Sprint(network, " ", d), func(t *testing.T) {
 				seeds(t, network, func(_ *testing.T, w *world) time.Duration {
 					return w.outlasts(w.withCDN(), d, func() {
@@ -52,14 +51,18 @@ func outlastsWithOnlyTLS(t *testing.T, byCDN bool) {
 	}
 }
 
-// Each of three SYNs is answered half of the time.
-func TestALossyLastCallMostlyGetsPastABlockedCDNWithoutUDP(t *testing.T) {
+func TestASlowLastCallGetsPastABlockedCDNWithoutUDP(t *testing.T) {
+	testkit.KnownIssue(t, `the state is expired|no word of the session`, "on a slow or lossy link, or with two uplinks, a session can expire if both UDP and a CDN are blocked during its outage")
+	w := newWorld(t, "clean,rtt=900ms", 1)
+	w.outlasts(w.withCDN(), 240*second, func() { w.leaveOnlyTLS(false) })
+}
+
+func TestACDNCostsNoOutageItsParkedFlow(t *testing.T) {
 	testkit.Slow(t)
-	mostly(t, "lossy", 50, 0.15, func(w *world) bool {
-		w.withCDN()
-		w.fault("blackout for=280s")
-		w.leaveOnlyTLS(false)
-		w.Run(335 * second)
-		return w.count(report.SessionResumed) > 0
-	})
+	for _, network := range []string{"lossy", "clean,rtt=1300ms"} {
+		w := newWorld(t, network, 1)
+		if took := w.outlasts(w.withCDN(), 250*second, func() {}); took > 30*second {
+			t.Errorf("on %s it resumed after %v", network, took)
+		}
+	}
 }

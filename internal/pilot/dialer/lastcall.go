@@ -76,7 +76,7 @@ type forecast struct {
 // SYN that matters. At heavy loss it needs more SYNs, and several seconds for its handshake.
 var lastCalls = map[forecast][]slot{
 	{likeliest: carrier.UDP}:              {udp(2050*ms, singleShot), tcp(4250*ms, 1150*ms).toCDN(), udp(5650*ms, singleShot), tcp(9150*ms, shortDial)},
-	{likeliest: carrier.UDP, lossy: true}: {udp(2200*ms, singleShot), tcp(10300*ms, 7050*ms), udp(1100*ms, singleShot), udp(11650*ms, singleShot), tcp(5300*ms, 2050*ms)},
+	{likeliest: carrier.UDP, lossy: true}: {udp(2200*ms, singleShot), tcp(10300*ms, 7050*ms).toCDN(), udp(1100*ms, singleShot), udp(11650*ms, singleShot), tcp(5300*ms, 2050*ms)},
 	{likeliest: carrier.TCP}:              {tcp(7300*ms, 4050*ms).toCDN(), udp(2200*ms, singleShot), udp(8650*ms, singleShot), tcp(1000*ms, singleShot)},
 	{likeliest: carrier.TCP, lossy: true}: {tcp(9300*ms, 7300*ms), udp(950*ms, singleShot).by(1), tcp(13000*ms, shortDial).by(1).toCDN(), tcp(4900*ms, shortDial)},
 }
@@ -84,7 +84,7 @@ var lastCalls = map[forecast][]slot{
 // sharedCalls are for several uplinks, by the likelier transport. Either uplink may be the one
 // that comes back, so each has a try of each transport after the five minutes.
 var sharedCalls = map[carrier.Transport][]slot{
-	carrier.UDP: {udp(2000*ms, singleShot), udp(900*ms, singleShot).by(1), tcp(4250*ms, singleShot), tcp(3125*ms, singleShot).by(1), udp(5650*ms, singleShot).by(1), udp(7000*ms, singleShot).by(2)},
+	carrier.UDP: {udp(2000*ms, singleShot), udp(900*ms, singleShot).by(1), tcp(4250*ms, singleShot).toCDN(), tcp(3125*ms, singleShot).by(1), udp(5650*ms, singleShot).by(1), udp(7000*ms, singleShot).by(2)},
 	carrier.TCP: {tcp(4250*ms, singleShot).toCDN(), tcp(3125*ms, singleShot).by(1), udp(2000*ms, singleShot).by(1), udp(900*ms, singleShot), tcp(7000*ms, singleShot).by(1).toCDN(), tcp(8200*ms, singleShot).by(2)},
 }
 
@@ -92,12 +92,8 @@ var sharedCalls = map[carrier.Transport][]slot{
 var slowSharedCall = slices.Concat(sharedCalls[carrier.TCP][:4], []slot{tcp(9150*ms, shortDial).by(2)})
 
 // A censor blocks a CDN's relays together, or all the others. So in a mixed network each sort has a try
-// over TCP, also where UDP is likelier. The CDN's handshake is the longer one.
-var (
-	mixedCall       = []slot{udp(2000*ms, singleShot), tcp(4250*ms, singleShot).toCDN(), tcp(3125*ms, singleShot), udp(5650*ms, singleShot), tcp(9150*ms, shortDial)}
-	lossyMixedCall  = []slot{udp(2200*ms, singleShot), tcp(10300*ms, 7050*ms).toCDN(), tcp(14000*ms, shortDial)}
-	sharedMixedCall = []slot{udp(2000*ms, singleShot), udp(900*ms, singleShot).by(1), tcp(4250*ms, singleShot).toCDN(), tcp(3125*ms, singleShot).by(1), tcp(5400*ms, singleShot).by(1).toCDN(), tcp(6550*ms, singleShot)}
-)
+// over TCP beside a parked flow, if single shots will do. The CDN's handshake is the longer one.
+var mixedCall = []slot{udp(2000*ms, singleShot), tcp(4250*ms, singleShot).toCDN(), tcp(3125*ms, singleShot), udp(5650*ms, singleShot), tcp(9150*ms, shortDial)}
 
 // mirrorCalls are for a client whose addresses may have moved, and whose link may still be down.
 // The mirror has the first try after the five minutes, and the dials behind it go where it says.
@@ -138,27 +134,17 @@ func (s *Situation) mixed() bool {
 // mayWork reports whether a relay is not known to be blocked.
 func (s *Situation) mayWork(r *fleet.Relay) bool { return s.wear(r, s.likeliestKind()) <= costBlocked }
 
-// callNeedsEveryPlace reports whether a parked flow would leave one sort of relay no try over TCP.
-func (s *Situation) callNeedsEveryPlace() bool {
-	return s.mixed() && (len(s.mostRoutes()) > 1 || s.Pool.Lossy() || s.tooSlowForOneSYN())
-}
-
 func (s *Situation) slots() []slot {
 	f := s.forecast()
-	mixedUDP := f.mixed && f.likeliest == carrier.UDP
 	switch {
 	case f.likeliest == carrier.TCP && f.lossy: // no single shot would be in time
 	case s.mayHaveMoved() && !s.mirrorAnswers():
 		return mirrorCalls[f.likeliest]
 	case len(s.mostRoutes()) > 1 && f.likeliest == carrier.TCP && s.tooSlowForOneSYN():
 		return slowSharedCall
-	case len(s.mostRoutes()) > 1 && mixedUDP:
-		return sharedMixedCall
 	case len(s.mostRoutes()) > 1:
 		return sharedCalls[f.likeliest]
-	case mixedUDP && f.lossy:
-		return lossyMixedCall
-	case mixedUDP && !s.tooSlowForOneSYN():
+	case f == forecast{likeliest: carrier.UDP, mixed: true} && !s.tooSlowForOneSYN():
 		return mixedCall
 	}
 	return lastCalls[forecast{likeliest: f.likeliest, lossy: f.lossy}]

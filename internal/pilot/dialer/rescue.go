@@ -186,10 +186,9 @@ func (s *Situation) patience(p prospect) time.Duration {
 
 // Censored reports whether dials to other relays are the better use of a parked flow's places.
 // Where flows freeze that is so once a relay has been blocked too, and in time for the last call.
-// Elsewhere it is so only in time for a last call that needs them.
 func (s *Situation) Censored() bool {
 	ending := s.Deadline != 0 && s.Now > s.Deadline-savingTime
-	return (ending || s.History.Record.Has(dial.Unreachable)) && s.Freezes() || ending && s.callNeedsEveryPlace()
+	return (ending || s.History.Record.Has(dial.Unreachable)) && s.Freezes()
 }
 
 // parked reports whether a parked flow is to have a place.
