@@ -27,3 +27,13 @@ func TestAClientThatRestartsOverTLSGetsPastABlockedRelay(t *testing.T) {
 		return w.mustFetch(1000, 3*second)
 	})
 }
+
+func TestAClientRestartsSoonOnASlowLinkWithoutUDP(t *testing.T) {
+	testkit.KnownIssue(t, `no end of a fetch within`, "with no UDP and a round trip of over a second, a client that restarts soon after a dial can wait over 30 s")
+	w := newWorld(t, "clean,block-udp=true,rtt=1100ms", 1)
+	w.Run(100 * second)
+	w.Restart()
+	w.Run(second)
+	w.Restart()
+	w.mustFetch(1000, 20*second)
+}

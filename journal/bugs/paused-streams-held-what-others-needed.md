@@ -15,3 +15,5 @@ Found by independent testers of the connectors and of the core, both models.
 To lend it more would break the promise of an even share to the other sessions, since it could pause too.
 
 `TestANewStreamIsFastThoughPausedOnesHoldItsShareOfTheExit` is expected to fail: its stream gets 0.5 MB in 4 s, against 8.4 MB with no paused streams.
+
+We tried lending a session whose share has shrunk half a share beyond what it then holds. The test still failed, so it was not kept.

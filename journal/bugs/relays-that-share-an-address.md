@@ -19,3 +19,8 @@ A tester of the fix, a model, found that new clients then sent three dials in a 
 
 A developer, a model, saw in reading that this rule also held back a session's last dials, which overlap by design, if all its relays were behind one address.
 The rule now spares those, and the dials that an outage is promised (`TestTheLastCallDoesNotWaitForADialToTheSameAddress`).
+
+## An attempt at one carrier for each relay
+
+We had the client dial no spare to a relay that it already uses. `TestNoTwoCarriersShareARelay` then passed, but `TestAnIdleClientReportsABlockedCell` failed in 20 runs of 20:
+a client that holds a relay's own address never tries its cell there, so nobody reports that cell's burn. It was not kept.
