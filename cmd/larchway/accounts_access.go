@@ -108,6 +108,18 @@ func adminRevokeCommand() *cobra.Command {
 // revoking returns the purpose of a key's revocation.
 func revoking(name string) string { return "revoke the key " + name }
 
+// cannotFinish returns the purposes of the revocations for which too few exits have answered.
+func (c contact) cannotFinish(a *authority.Authority) (purposes []string, _ error) {
+	if !c.service || c.quorum {
+		return nil, nil
+	}
+	keys, err := a.Accesses(entry.Keys)
+	for _, key := range keys {
+		purposes = append(purposes, revoking(key.Name))
+	}
+	return purposes, err
+}
+
 func keyRevokeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "revoke NET --name NAME",

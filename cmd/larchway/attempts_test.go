@@ -76,6 +76,7 @@ func TestTheRepeatOfAKeysRevocationEndsNoNewerKey(t *testing.T) {
 	d.run("admin add --name bot")
 	d.run("node add --role exit --name e2 --addr ~3:17000")
 	d.refuses("key revoke --name shop", "its latest changes may be missing")
+	d.run("fleet sync") // with as few exits
 	d.refuses("key add --name shop --out new.key", "has not finished")
 	d.run("key add --name other --out other.key")
 	d.startExit("e2")

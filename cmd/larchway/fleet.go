@@ -70,8 +70,13 @@ log, and rebuilds it if it is damaged.`,
 		}
 		var at authority.Attempts
 		var unfinished int
-		err := at.End(changeAndPublish(cmd, askNothing, func(_ *cobra.Command, a *authority.Authority) (err error) {
-			unfinished, err = a.TakeOverAll(&at)
+		var last contact
+		note := func(_ *cobra.Command, c contact) error { last = c; return nil }
+		err := at.End(changeAndPublish(cmd, note, func(_ *cobra.Command, a *authority.Authority) error {
+			left, err := last.cannotFinish(a)
+			if err == nil {
+				unfinished, err = a.TakeOverAll(&at, left)
+			}
 			return err
 		}))
 		if err == nil && unfinished > 0 {

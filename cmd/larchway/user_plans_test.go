@@ -42,3 +42,23 @@ func TestLiftingTheExpiryEndsAHold(t *testing.T) {
 	d.contains("its state", state, `"status":"active"`)
 	d.contains("its state", state, `"note":"paid"`)
 }
+
+func TestLiftingTheExpiryUndoesNoNoteThatTheFolderHasMissed(t *testing.T) {
+	d, _ := newLiveDesk(t)
+	bob := d.invite("user add --name bob").Account
+	note := func(text string) {
+		a := testkit.Must(authority.Open("net"))
+		testkit.Check(t, a.Attach(bob.ID, entry.Details, []byte(`{"n":"`+text+`","h":{"s":60}}`)))
+		testkit.Check(t, a.Close())
+		d.run("fleet sync")
+	}
+	note("old")
+	restore := d.backup()
+	note("new")
+	restore()
+	d.run("user set --name bob --expires= --offline")
+	d.run("fleet sync")
+	state := d.run("user list --json")
+	d.contains("its state", state, `"status":"active"`)
+	d.contains("its state", state, `"note":"new"`)
+}

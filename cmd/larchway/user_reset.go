@@ -50,6 +50,9 @@ func userResetCommand() *cobra.Command {
 	return c.changing(uses.asking(c.chosen), func(a *authority.Authority, users []authority.User) error {
 		for _, u := range users {
 			total, err := uses.total(u)
+			if uses[u.ID].Missed {
+				err = u.CheckTotal(total)
+			}
 			if err == nil {
 				err = a.ResetUse(u, total, uses[u.ID].Shares)
 			}

@@ -61,3 +61,18 @@ func TestASeizureForgivesNoUseAfterAnEarlierReleasesReset(t *testing.T) {
 		testkit.Check(d, a.ResetUse(testkit.Must(a.FindUsers("ada"))[0], 31e6, nil))
 	})
 }
+
+func TestAResetIsNotLoweredWhileAnExitIsDown(t *testing.T) {
+	testkit.Slow(t)
+	d, _ := newLiveDesk(t)
+	d.run("node add --role exit --name e2 --addr ~2:17000")
+	d.startExit("e2")
+	d.run("user add --name ada --quota 2MB")
+	a := testkit.Must(authority.Open("net"))
+	testkit.Check(t, a.ResetUse(testkit.Must(a.FindUsers("ada"))[0], 5e6, nil)) // which these two exits have lost
+	testkit.Check(t, a.Close())
+	d.run("node add --role exit --name e3 --addr ~3:17000")
+	d.refuses("user reset --name ada", "less use than at its last reset")
+	d.run("node retire --name e3")
+	d.run("user reset --name ada")
+}

@@ -17,3 +17,5 @@
 **Cost.** During an outage, a replacement needs another name.
 
 **Test.** `TestTheRepeatOfAKeysRevocationEndsNoNewerKey`, which was seen to fail without the fix.
+
+A tester of the fix, a model, found that `fleet sync` called the revocation finished with as few exits (`sync-finishes-revocation-without-quorum`). That now takes more than half. The same test was seen to fail before that.

@@ -12,3 +12,6 @@
 We considered having the service compare the expiry's stamp with the hold's. A repeated `PUT` sets the expiry again and leaves the hold alone, so stored holds would have become accounts with no end.
 
 **Cost.** A list of extensions that names an account twice now fails.
+
+A tester of the fix, a model, found that ending the hold undid a note that the folder had missed (`offline-expiry-undoes-note`). The command had rewritten the service's whole cell.
+It now names the ended hold in a cell of its own. `TestLiftingTheExpiryUndoesNoNoteThatTheFolderHasMissed` was seen to fail before that.

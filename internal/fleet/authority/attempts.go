@@ -10,6 +10,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -105,9 +106,16 @@ func (a *Authority) Unfinished(purpose string) (bool, error) {
 	return len(at.locks) > 0, err
 }
 
-// TakeOverAll gives at every change that waits for its repeat, and returns how many it has.
-func (a *Authority) TakeOverAll(at *Attempts) (int, error) {
+// TakeOverAll gives at every change that waits for its repeat, but for those with some purposes, and returns how many it has.
+func (a *Authority) TakeOverAll(at *Attempts, except []string) (int, error) {
 	err := a.takeOver(at, attemptPrefix)
+	at.locks = slices.DeleteFunc(at.locks, func(lock *flock.Flock) bool {
+		left := slices.ContainsFunc(except, func(purpose string) bool { return strings.HasPrefix(filepath.Base(lock.Path()), prefixOf(purpose)) })
+		if left {
+			lock.Close()
+		}
+		return left
+	})
 	return len(at.locks), err
 }
 

@@ -2,6 +2,7 @@ package authority
 
 import (
 	"encoding/json"
+	"fmt"
 	"time"
 
 	"larchway.example/larchway/internal/fleet"
@@ -24,6 +25,14 @@ func (a *Registrar) ResetUse(u User, total uint64, shares fleet.Shares) error {
 	}
 	text, _ := json.Marshal(resetShares{reset.At, shares}) // it has no field that could fail
 	return a.Attach(u.ID, entry.ResetShares, text)
+}
+
+// CheckTotal is for a total that was read while some exit was down. If it has fallen, that exit may have the rest.
+func (u User) CheckTotal(total uint64) error {
+	if total < u.Reset.Bytes {
+		return fmt.Errorf("for %q, the exits that answer know of less use than at its last reset; start those that are down, or retire them", u.Name)
+	}
+	return nil
 }
 
 // UsersThatWereReset leaves out those that are revoked, or had used nothing by then.

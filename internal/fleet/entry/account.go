@@ -29,6 +29,8 @@ const (
 	NameWasFree = FirstSealed + 32
 	// ResetShares says which exits had counted the bytes of a Reset.
 	ResetShares = FirstSealed + 33
+	// LiftedHold is the hold in Details that a command has ended. Only the service writes Details, so no command undoes a change there.
+	LiftedHold = FirstSealed + 34
 )
 
 // TermFields are those that a token has too.

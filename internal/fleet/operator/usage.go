@@ -18,7 +18,8 @@ import (
 type Use struct {
 	sheet.Use
 	Sessions int
-	Shares   fleet.Shares // only from WholeUsage
+	Shares   fleet.Shares // only from WholeUsage, like the next
+	Missed   bool         // some exit did not answer
 }
 
 // Usage returns the use of some accounts, or of all if none is given. The errors are
@@ -34,11 +35,13 @@ const fillingWait = 10 * time.Second
 func (o *Operator) WholeUsage(ctx context.Context, ids []fleet.AccountID) map[fleet.AccountID]Use {
 	for end := time.Now().Add(fillingWait); ; {
 		var vouched [sheet.Shards]bool
-		uses, _ := o.usage(ctx, usage.Query{Accounts: ids, Shares: true}, &vouched)
+		uses, missed := o.usage(ctx, usage.Query{Accounts: ids, Shares: true}, &vouched)
 		whole, all := map[fleet.AccountID]Use{}, true
 		for _, id := range ids {
 			if vouched[sheet.ShardOf(id)] {
-				whole[id] = uses[id]
+				use := uses[id]
+				use.Missed = len(missed) > 0
+				whole[id] = use
 			} else {
 				all = false
 			}
@@ -63,7 +66,7 @@ func (o *Operator) usage(ctx context.Context, asked usage.Query, vouched *[sheet
 		mu.Lock()
 		defer mu.Unlock()
 		for id, n := range published.Sessions {
-			uses[id] = Use{sheet.Use{Last: sheet.HourOf(time.Now())}, uses[id].Sessions + n, nil}
+			uses[id] = Use{Use: sheet.Use{Last: sheet.HourOf(time.Now())}, Sessions: uses[id].Sessions + n}
 		}
 		return err
 	})
@@ -78,7 +81,7 @@ func (o *Operator) usage(ctx context.Context, asked usage.Query, vouched *[sheet
 			}
 			mu.Lock()
 			for id, use := range report.All {
-				uses[id] = Use{use.Max(uses[id].Use), uses[id].Sessions, uses[id].Shares.Max(report.Shares[id])}
+				uses[id] = Use{Use: use.Max(uses[id].Use), Sessions: uses[id].Sessions, Shares: uses[id].Shares.Max(report.Shares[id])}
 			}
 			for _, s := range report.Whole {
 				vouched[s%sheet.Shards] = true

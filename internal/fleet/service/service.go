@@ -122,6 +122,13 @@ func (s *Service) Health() error {
 	return unavailable(errNoKeeper)
 }
 
+// MissesAnExit reports whether the last call to any exit has failed.
+func (s *Service) MissesAnExit() bool {
+	st, _ := s.current()
+	failing, _ := faults(st.exits)
+	return failing > 0
+}
+
 // readyWait is how long a request waits for a service that is catching up.
 const readyWait = 3 * time.Second
 

@@ -214,3 +214,20 @@ func TestAWipedKeeperThatKnewOfNoOtherExitAtFirstIsFilledAnew(t *testing.T) {
 		}
 	})
 }
+
+func TestTwoWipedKeepersVouchForNothingWhileTheThirdIsDown(t *testing.T) {
+	testkit.KnownIssue(t, `it vouches for 0 bytes`, "two keepers that are new or have lost their disks take the network to be new while the third is down")
+	withFleet(t, 3, func(r *rig) {
+		r.exit(3).Count(ada.ID, 1000, 0)
+		settle()
+		for _, e := range r.all() {
+			e.crash()
+		}
+		r.start(1, "")
+		r.start(2, "")
+		settle()
+		if sum, whole := r.exit(1).SumOf(ada.ID); whole && sum.Total != 1000 {
+			r.Errorf("it vouches for %d bytes", sum.Total)
+		}
+	})
+}

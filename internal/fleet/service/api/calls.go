@@ -150,6 +150,8 @@ func (s *server) reset(c *call) (any, error) {
 	})
 	if err != nil {
 		return nil, err
+	} else if err := before.CheckTotal(sums[before.ID].Total); err != nil && s.service.MissesAnExit() {
+		return nil, errors.Join(service.ErrUnavailable, err)
 	}
 	return s.alter(c, c.seldom(resets, onHolder(func(r *authority.Registrar, u authority.User) error {
 		if u.ID != before.ID {

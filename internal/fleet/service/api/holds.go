@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -13,6 +14,7 @@ import (
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/fleet/directory"
+	"larchway.example/larchway/internal/fleet/entry"
 	"larchway.example/larchway/internal/fleet/logdb"
 	"larchway.example/larchway/internal/fleet/service"
 )
@@ -146,19 +148,27 @@ func endHold(r *authority.Registrar, u authority.User, used uint64) error {
 	if err != nil || !d.Hold.isOver(u, used) {
 		return err
 	} else if !u.Expires.IsZero() {
-		return DropHold(r, u)
+		d.Hold = hold{}
+		return d.store(r, u)
 	}
 	return (&change{Expire: d.Hold.expiry()}).apply(r, u)
 }
 
-// DropHold is for an account whose expiry has been set or lifted by a command.
+// DropHold is for a command that sets or lifts an account's expiry.
 func DropHold(r *authority.Registrar, u authority.User) error {
-	d := detailsOf(r, u)
-	if d.Hold.Seconds == 0 {
-		return nil
+	if h := detailsOf(r, u).Hold; h.Seconds > 0 {
+		return r.Attach(u.ID, entry.LiftedHold, h.text())
 	}
-	d.Hold = hold{}
-	return d.store(r, u)
+	return nil
+}
+
+func (h hold) wasLifted(r *authority.Registrar, u authority.User) bool {
+	return h.Seconds > 0 && bytes.Equal(r.Attachment(u, entry.LiftedHold), h.text())
+}
+
+func (h hold) text() []byte {
+	text, _ := json.Marshal(h) // it has no field that could fail
+	return text
 }
 
 // lowerHold takes a seized exit's counts out of the use from before a hold, unless that has changed since it was read.

@@ -68,6 +68,9 @@ type details struct {
 
 func detailsOf(r *authority.Registrar, u authority.User) (d details) {
 	_ = json.Unmarshal(r.Attachment(u, entry.Details), &d) // there may be none
+	if d.Hold.wasLifted(r, u) {
+		d.Hold = hold{}
+	}
 	return d
 }
 
@@ -254,6 +257,11 @@ func (c *change) edited(d details) details {
 }
 
 func (d details) store(r *authority.Registrar, u authority.User) error {
+	if d.Hold.wasLifted(r, u) { // and is now made again
+		if err := r.Attach(u.ID, entry.LiftedHold, nil); err != nil {
+			return err
+		}
+	}
 	text, _ := json.Marshal(d) // it has no field that could fail
 	return r.Attach(u.ID, entry.Details, text)
 }

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/fleet/authority"
+	"larchway.example/larchway/internal/fleet/operator"
 	"larchway.example/larchway/internal/lab/shop"
 )
 
@@ -34,6 +36,14 @@ func TestAnExitThatHasHeardNobodyTakesRenewalsButGivesNoCount(t *testing.T) {
 		}
 	}
 	exits[1].Kill()
+	a := testkit.Must(authority.Open(r.bed.Net))
+	o := testkit.Must(operator.New(a))
+	testkit.Check(t, a.Close())
+	r.await("the last exit to have heard the relays", func() bool {
+		return !slices.ContainsFunc(o.Survey(r.ctx).Relays, func(s operator.RelayState) bool {
+			return s.Health == operator.HealthDown || s.Health == operator.HealthUnknown
+		})
+	})
 	for _, relay := range r.bed.Relays {
 		relay.Kill()
 	}
