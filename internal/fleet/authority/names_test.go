@@ -92,3 +92,10 @@ func TestAnotherColumnIsNotTakenForTheNames(t *testing.T) {
 		}
 	}
 }
+
+func TestAddressesAreNotTakenForNamesUnderAnUnknownHeading(t *testing.T) {
+	testkit.KnownIssue(t, "the names are", "an unknown heading may be that of the names, or of anything else")
+	if names, _, _ := ReadNames(strings.NewReader("Kunde,Email\nada,a@b.c\n")); slices.Contains(names, "a@b.c") {
+		t.Errorf("the names are %q", names)
+	}
+}
