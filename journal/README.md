@@ -229,6 +229,12 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [The offset was too low after a half-close](bugs/a-low-offset-after-a-half-close.md)
 - [Two loose forms of an HTTP head were mishandled](bugs/loose-http-heads.md)
 - [Under gVisor, no upload was confirmed](bugs/no-counts-under-gvisor.md)
+- [A cut answer to an HTTP/1.0 program had two offsets](bugs/a-false-correction-for-http10.md)
+- [An outage reset the uploads on kept streams](bugs/a-kept-stream-that-went-stale.md)
+- [A message of over 256 KiB was dropped whole at its program's reset](bugs/a-long-message-before-a-reset.md)
+- [Node.js took a short download that was cut for a whole one](bugs/a-short-download-that-node-took-for-whole.md)
+- [With no standby, an upload lost its end](bugs/an-uploads-end-with-no-standby.md)
+- [A flood of uploads to two names got 502](bugs/uploads-to-two-names.md)
 
 ### The whole device
 
@@ -295,6 +301,13 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [A restored state folder repeated stand-ins](bugs/stand-ins-after-a-restore.md)
 - [A range in two columns, and a guest on a second provider's bridge](bugs/two-leaks-found-by-reading.md)
 - [What the fixes of LANs and look-ups broke](bugs/what-the-fixes-of-lans-broke.md)
+- [A query with a dot inside a label escaped the rules](bugs/a-dot-in-a-label.md)
+- [A former LAN's port leaked a provider's subnet, and the roll call marked a user](bugs/a-former-lan-and-the-roll-call.md)
+- [A guest passed the firewall by a name with a direct rule](bugs/a-guests-own-direct-name.md)
+- [A name with no address was said not to exist](bugs/a-name-with-no-address.md)
+- [A real host such as `nas.lan.corp.example` was not found](bugs/a-real-host-called-lan.md)
+- [A list's heading, or a rule for senders, sent sites direct](bugs/headings-and-sources-in-lists.md)
+- [Traffic that `--tun` dropped](bugs/traffic-that-tun-drops.md)
 
 ### Sessions and dials
 
@@ -388,6 +401,14 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [Behind a CDN, the last call skipped the second uplink](bugs/the-last-call-behind-a-cdn.md)
 - [Video overtook speech on one flow](bugs/video-overtook-speech.md)
 - [What new seeds still break (open)](bugs/what-new-seeds-still-break.md)
+- [A failover took up to 25 s if the deaf primary went on sending](bugs/a-deaf-primary-that-trickles.md)
+- [A dead DSL line was taken for a VPN](bugs/a-dsl-line-taken-for-a-vpn.md)
+- [A session expired if UDP and the CDN were both blocked in its outage](bugs/a-last-call-with-one-slot-over-tcp.md)
+- [An idle client on a machine that stalls stays short of spares](bugs/an-idle-client-that-stalls.md)
+- [An outage's dials all went to the dead relays at a CDN](bugs/dead-relays-at-a-cdn-were-dialled-again.md)
+- [Requests waited over a minute while the only exit drained](bugs/the-only-exit-restarts.md)
+- [Two attempts to shorten a new process's wait for a dial (open)](bugs/two-attempts-at-quicker-first-dials.md)
+- [Traffic stayed on a second uplink that had the first one's address](bugs/two-uplinks-with-one-address.md)
 
 ### Exits
 
@@ -446,6 +467,10 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [An exit that had been away vouched for an old count](bugs/a-keeper-that-was-away.md)
 - [Ended sessions' copies stayed on an exit's disk](bugs/copies-stayed-in-their-room.md)
 - [The exit's resolver gave up early, and asked too often](bugs/the-exits-resolver-gave-up-early.md)
+- [Exits that were cut off, or came back together, vouched for an old count](bugs/a-keeper-that-was-cut-off.md)
+- [Under gVisor, an exit fell asleep in a transfer](bugs/a-loop-that-slept-under-gvisor.md)
+- [A retired server that came back served revoked accounts](bugs/a-retired-server-that-comes-back.md)
+- [A server that was down while the other exits were replaced never found the new ones](bugs/a-server-that-missed-a-change-of-exits.md)
 
 ### Upgrades and relays
 
@@ -532,6 +557,16 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [An account could not be changed while its pool had no relay](bugs/no-change-without-a-relay.md)
 - [Two databases that took writes at once lost payments](bugs/two-databases-at-once.md)
 - [An extension from an old folder gave used time again](bugs/used-time-given-again.md)
+- [`fleet deny` refused the names of real hosts](bugs/a-real-host-could-not-be-denied.md)
+- [The repeat of a key's revocation ended its replacement](bugs/a-repeated-revocation-that-hit-a-new-key.md)
+- [Retiring an exit just after the other came back forgave all use](bugs/a-retirement-just-after-a-return.md)
+- [A newcomer was given the address of a revoked account](bugs/a-revoked-accounts-address.md)
+- [Relays were stranded when their only exit was replaced quickly](bugs/an-exit-stopped-right-after-its-retirement.md)
+- [Row numbers or addresses were read as the accounts' names](bugs/another-column-read-as-names.md)
+- [Four commands on accounts did other than they said](bugs/four-slips-of-the-account-commands.md)
+- [The oldest relays of a very large fleet were shut out](bugs/relays-that-no-file-had.md)
+- [`setup` took an address for a server](bugs/setup-knew-a-server-by-one-address.md)
+- [Two databases that each reached half of the exits lost an extension](bugs/two-databases-with-half-of-the-exits-each.md)
 
 ### Tests and the checker
 
@@ -548,3 +583,6 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [The checker asked a dial of a client whose carriers worked](bugs/a-dial-asked-of-a-connected-client.md)
 - [The lab dated a dial late if another flow had just ended](bugs/a-flow-dated-by-anothers-end.md)
 - [Any failure counted as the expected one](bugs/any-failure-was-expected.md)
+- [The storm broke clauses when the lab was short of CPU](bugs/a-storm-on-a-starved-lab.md)
+- [The checker missed two kinds of carrier that worked](bugs/the-checker-missed-working-carriers.md)
+- [Loosened tests, restored](loosened-tests-restored.md)
