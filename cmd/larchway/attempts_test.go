@@ -28,6 +28,22 @@ func TestAnExtensionThatFailedCanBeRepeated(t *testing.T) {
 	d.contains("after a second payment", d.run("user list"), "2090-03-02")
 }
 
+func TestOneAccountsNewExpiryHasNoOtherExtendedTwice(t *testing.T) {
+	testkit.KnownIssue(t, "ada was extended twice", "a repeat is known by all of its accounts at once")
+	d := newDeskWithItsExitDown(t)
+	d.run("user add --name bob --expires 2090-01-01")
+	d.write("paid", "ada\nbob\n")
+	d.refuses("user set --names-file paid --extend 30d", "no exit has been told")
+	d.startExit("e1")
+	d.run("user set --name bob --expires 2091-01-01")
+	d.run("user set --names-file paid --extend 30d")
+	if list := d.run("user list"); strings.Contains(list, "2090-03-02") {
+		t.Error("ada was extended twice")
+	} else {
+		d.contains("ada's expiry", list, "2090-01-31")
+	}
+}
+
 func TestWhatComesBetweenAnExtensionThatFailedAndTheNext(t *testing.T) {
 	for between, want := range map[string]string{
 		"fleet sync": "2090-03-02",

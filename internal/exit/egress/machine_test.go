@@ -82,7 +82,18 @@ func TestAnExitThatListensOnEveryAddressSendsFromItsOwn(t *testing.T) {
 }
 
 func TestOneAccountGetsThirtyNewFlowsASecondToOneServer(t *testing.T) {
+	expectThirtyFlowsASecond(t, New(Config{Descriptors: 1 << 20}))
+}
+
+func TestOneAccountGetsThirtyNewFlowsASecondWhereThreeExitsShareAnAddress(t *testing.T) {
+	testkit.KnownIssue(t, `flow \d+ got no port`, "an exit with few ports advances none to an account")
 	e := New(Config{Descriptors: 1 << 20})
+	e.ShareAddress(1, 2)
+	e.ShareAddress(1, 3)
+	expectThirtyFlowsASecond(t, e)
+}
+
+func expectThirtyFlowsASecond(t *testing.T, e *Egress) {
 	e.ports.bind = func(local netip.AddrPort) (*udpSocket, error) { return &udpSocket{local: local}, nil }
 	start(t, e, new(keeper))
 	for n := range 30 * 195 {
