@@ -163,6 +163,9 @@ func TestAQuietLANNeedNotWaitForTheNextAdvertisement(t *testing.T) {
 	testkit.Check(t, radvd.SetDeadline(time.Now().Add(ft.Timeout)))
 	message := make([]byte, 1500)
 	_, came, from, err := radvd.ReadFrom(message)
+	for err == nil && from.(*net.IPAddr).IP.IsLinkLocalUnicast() { // a kernel solicits too, on a link that is new
+		_, came, from, err = radvd.ReadFrom(message)
+	}
 	testkit.Check(t, err)
 	if kind := ipv6.ICMPType(message[0]); kind != ipv6.ICMPTypeRouterSolicitation || from.String() != "::" || came.HopLimit != 255 || came.IfIndex != testkit.Must(net.InterfaceByName("home")).Index {
 		t.Fatalf("it got %v from %v, with %v", kind, from, came)
