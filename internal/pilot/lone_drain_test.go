@@ -18,6 +18,7 @@ func (w *world) drainAlone() (restart func()) {
 }
 
 func TestNewStreamsDoNotWaitOutTheDrainOfTheOnlyExit(t *testing.T) {
+	testkit.KnownIssue(t, `no end of a fetch within`, "while the only exit drains for a restart, new streams wait until it is back")
 	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
 		w.drainAlone()
 		w.mustFetch(1000, 7*second) // the dead exits are asked first

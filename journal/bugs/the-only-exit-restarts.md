@@ -1,4 +1,4 @@
-# Requests waited over a minute while the only exit drained
+# Requests waited over a minute while the only exit drained (open)
 
 **Found by** an independent tester who recorded clients' requests, a model (`lone-exit-restart-stalls-requests`).
 
@@ -6,12 +6,11 @@
 
 **Cause.** New streams waited for the next session, which no exit would start. They went back to a draining exit only if it had no deadline, or the others were full.
 
-**Fix.** They also go back once no other exit has started the session, from 3.5 s after the notice until 2 s before the deadline. By the first of those times, an exit that nobody uses has stopped.
-The exit may stop at any later pause, so each such stream is held until it has answered a probe. A stream that finds it gone then waits for its return, and is not lost.
+**An attempt.** They also went back once no other exit had started the session, from 3.5 s after the notice until 2 s before the deadline. By the first of those times, an exit that nobody uses has stopped.
+The exit may stop at any later pause, so each such stream was held until it had answered a probe. The request then waited 2.5 s.
 
-**Cost.** In that time a new stream takes one more round trip. It keeps the exit running, and is reset if it outlasts the drain.
+**Why it was undone.** A tester of the fix, a model, found that such streams keep the exit running (`requests-prolong-lone-exits-restart`). Plain browsing stretched a restart from 10 s to 63 s.
+A chat that was opened meanwhile was reset at the deadline, and a new client waited 52 s. A fix needs the exit to take new streams only while those from before its notice last, and to say when that ends.
 
-**What is left.** A client that had no session when the drain began still waits for its end. So do streams in its last seconds.
-
-**Tests.** `TestNewStreamsDoNotWaitOutTheDrainOfTheOnlyExit` was seen to fail without the fix. `TestNoStreamIsSentToTheOnlyExitOnceItHasStopped` and `TestAStreamAtTheEndOfTheOnlyExitsDrainWaitsForItsReturn` keep what worked before.
-`TestANewClientIsServedWhileTheOnlyExitDrains` is expected to fail.
+**Tests.** `TestNewStreamsDoNotWaitOutTheDrainOfTheOnlyExit` and `TestANewClientIsServedWhileTheOnlyExitDrains` are expected to fail.
+`TestNoStreamIsSentToTheOnlyExitOnceItHasStopped` and `TestAStreamAtTheEndOfTheOnlyExitsDrainWaitsForItsReturn` show what a fix must keep.

@@ -177,9 +177,6 @@ func (m *Manager) Plan(now Time) {
 		s.plan(now)
 	}
 	if len(m.sessions) > 1 && m.opener() != m.Lead() {
-		if m.Lead().Core.HasUnsent() {
-			m.opener().doubtLeaver(now)
-		}
 		m.Lead().passUnsent(now, m.opener())
 	}
 }
@@ -249,7 +246,6 @@ func (m *Manager) Open(now Time, destination []byte) (*session.Stream, error) {
 	}
 	s := m.opener()
 	s.streams++
-	s.doubtLeaver(now)
 	if s.use(now); s.notice.rumoured > 0 {
 		s.Core.Probe(now)
 	}

@@ -29,12 +29,12 @@ func (s *Session) lingers(now Time) bool {
 // isLastResort reports whether s may stay at its draining exit or under its former account, and the next session has found no exit.
 func (s *Session) isLastResort() bool {
 	lead := s.m.Lead()
-	return (s.unhurried || s.relinked || s.Leaving && (lead.Sparing || s.overtime.on)) && s.search == nil && lead.TurnedAway() && !lead.Refused()
+	return (s.unhurried || s.relinked || s.Leaving && lead.Sparing) && s.search == nil && lead.TurnedAway() && !lead.Refused()
 }
 
 // opener returns the session for a new stream. While one that keeps its flows can
 // serve it, it does not wait for the next to start. Nor does it once the next has
-// found no exit with room, if the last one's has time left or the others are full.
+// found no exit with room, if the last one's is in no hurry or the others are full.
 func (m *Manager) opener() *Session {
 	lead := m.Lead()
 	if n := len(m.sessions); n > 1 && !lead.Started() {

@@ -201,7 +201,6 @@ func (s *Session) handleDrain(now Time, n join.Drain) {
 	if exit, ok := host.LearnCard(n.Card); ok {
 		first = append(first, exit)
 	}
-	s.beginOvertime(now, n)
 	left := s.exit
 	if s.flows.keptIn = (join.Ticket{}); slices.Contains(first, s.exit) {
 		s.flows.keptIn, left = s.ticket, 0

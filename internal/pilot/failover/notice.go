@@ -27,7 +27,7 @@ type notice struct {
 	at         Time   // when it came; zero once the primary has answered
 	actAt      Time
 	nextRound  Time
-	// rumoured is when a relay told an idle session that it cannot reach the primary, or when that may have stopped; zero once it has answered.
+	// rumoured is when a relay told an idle session that it cannot reach the primary; zero once that has answered.
 	rumoured Time
 }
 

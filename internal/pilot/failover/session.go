@@ -71,7 +71,6 @@ type Session struct {
 	unhurried bool // its exit has asked it to leave, with no deadline
 	former    bool // it drains, and the log is about a later session
 	flows     flows
-	overtime  overtime
 	leaveBy   Time // set once it has said goodbye
 }
 
@@ -208,7 +207,6 @@ func (s *Session) plan(now Time) {
 	s.planOutlived(now)
 	s.planLapse(now)
 	s.keepPlace(now)
-	s.planOvertime(now)
 	switch {
 	case s.planLeaving(now):
 		return
