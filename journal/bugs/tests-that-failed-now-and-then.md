@@ -25,7 +25,8 @@
 | `TestTheRestOfAnUnpaidWindowMayComeLate` | It skipped in 25 of 30 under the race detector | Its window too was small on busy cores | The set-up has the kernel enlarge the buffer. 300 of 300 have passed since |
 | `TestEverySessionResumesJustBeforeItsDeadline`, which is expected to fail | It passed | After 295 s so few sessions expire that its 180 runs had none | It also tries 300 s, after which 29 of 80 expire if only TCP passes and the client has moved |
 | `TestAnExitThatStopsWithALastCopyIsNotCalledGoneAtOnce` | 1 of 14 | Most likely the exit stopped with a heartbeat unread, before the other had begun its vigil. A reset is no proof of death. With both forced, it and `TestAnExitThatStopsAtOnceStillSaysThatItHasALastCopy` failed so in 5 of 5 | They wait for the vigil, and then pass 5 of 5 |
-| `TestAQuietLANNeedNotWaitForTheNextAdvertisement` | Once | It took a kernel's own router solicitation for the client's | It passes over those from a link-local address, and still demands the client's |
+| `TestAQuietLANNeedNotWaitForTheNextAdvertisement` | Twice | It took a kernel's own router solicitation for the client's | It passes over those from a link-local address, and still demands the client's |
+| `TestAQuietLANsSubnetOutlastsAShortBreak` | Once | Probably the link went down before the guard had read the count of its host's one packet. A mend that replaces the counters loses what they counted since it read them. That is not proven | The subnet must be reachable before the break. 0 of 100 since |
 | `TestAHoldEndsAtItsFirstUseAfterASeizure` | 1 of 2 | The seized exit heard of its retirement and rightly ended, which the bed took for a crash | The test tells the bed of that end |
 | The end-to-end package, as root on two cores | Always | It passed Go's limit of ten minutes. Tests with subtests ran one after another | They run together, and the slowest are for CI |
 

@@ -118,6 +118,7 @@ func TestAQuietLANsSubnetOutlastsAShortBreak(t *testing.T) {
 	host := attachBoth(t, "home", 1, true)
 	_, client := serve(t)
 	sendThrough(t, host)
+	awaitRoute(t, "2001:db8:1::2", "home")
 	for _, args := range []string{"link set home down", "link set home up", "addr add 2001:db8:1::1/64 dev home nodad"} {
 		ip(t, args)
 		awaitMend(t, client.(crasher).guard)
