@@ -27,3 +27,10 @@ func TestAWriteAfterACutFailsThoughMuchIsUnread(t *testing.T) {
 	c.Close()
 	testkit.Receive(t, cut)
 }
+
+func TestAResetDoesNotWaitForAGreetingThatHasJustCome(t *testing.T) {
+	testkit.KnownIssue(t, `a write would have succeeded`, "a write after a cut succeeds for 200 ms after the last bytes that its program has left unread")
+	if took := quickestCut(t, 0); took >= 100*time.Millisecond {
+		t.Errorf("a write would have succeeded for %v", took)
+	}
+}

@@ -15,8 +15,8 @@ const (
 	// moves less between two pieces of the download, and has nothing queued, has no backlog.
 	lookAfter = 4 << 10
 
-	// leastDownload is what Node.js reads before it pauses. An application that has read less, and no more
-	// for greetingAfter, may be ignoring a greeting, and must find the reset at its next write.
+	// leastDownload is what Node.js reads before it pauses. An application that has read less, greetingAfter
+	// after the last bytes came, may be ignoring a greeting, and must find the reset at its next write.
 	leastDownload, greetingAfter = 16 << 10, 200 * time.Millisecond
 	// So must one that leaves a few bytes unread for leftoverAfter, such as a last line end.
 	maxLeftover, leftoverAfter = 1 << 10, time.Second
@@ -68,8 +68,7 @@ func (p *Pair) awaitReader() {
 		if unread != last {
 			last, readAt = unread, time.Now()
 		}
-		idle := time.Since(readAt)
-		ignored := app.Acked < unread+leastDownload && idle > greetingAfter || unread <= maxLeftover && idle > leftoverAfter
+		ignored := app.Acked < unread+leastDownload && time.Since(p.wroteAt) > greetingAfter || unread <= maxLeftover && time.Since(readAt) > leftoverAfter
 		if app.End || app.Closed || unread == 0 || ignored || !ctxtime.Sleep(p.ctx, wait) {
 			return
 		}

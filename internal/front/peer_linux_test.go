@@ -90,11 +90,31 @@ func TestAResetWaitsUntilADownloadHasBeenRead(t *testing.T) {
 func TestAResetGivesAProgramAMomentToReadAShortDownload(t *testing.T) {
 	c, _, p := paired(t)
 	needSockDiag(t, c)
-	testkit.Must(p.Down().Write(make([]byte, 5000)))
-	p.Drain()
 	began := time.Now()
+	testkit.Must(p.Down().Write(make([]byte, 5000)))
 	if p.Cut(nil); time.Since(began) < 200*time.Millisecond {
 		t.Errorf("the reset came %v behind unread bytes", time.Since(began))
+	}
+}
+
+// quickestCut returns how soon, at best, a program is reset that has ignored a greeting for so long.
+func quickestCut(t *testing.T, ignored time.Duration) time.Duration {
+	best := time.Hour
+	for try := 0; try < 10 && best >= 100*time.Millisecond; try++ {
+		c, _, p := paired(t)
+		needSockDiag(t, c)
+		ft.Send(t, p.Down(), "hello")
+		time.Sleep(ignored)
+		began := time.Now()
+		p.Cut(nil)
+		best = min(best, time.Since(began))
+	}
+	return best
+}
+
+func TestAResetDoesNotWaitForAGreetingThatHasLongBeenIgnored(t *testing.T) {
+	if took := quickestCut(t, 250*time.Millisecond); took >= 200*time.Millisecond {
+		t.Errorf("a write would have succeeded for %v", took)
 	}
 }
 

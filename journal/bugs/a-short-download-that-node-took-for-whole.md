@@ -7,9 +7,11 @@
 **Cause.** Node takes a reset that it finds behind unread bytes for a clean end. The client holds a reset back for that reason, but not at all for a program that has read under 16 KiB,
 which may be a sender that ignores a greeting. A reader that had not yet been scheduled looked like one.
 
-**Fix.** Such a program has 200 ms from its last read.
+**Fix.** Such a program has 200 ms from when the last bytes came. A first form counted from the cut, and a tester of it, a model, showed that a sender which had long
+ignored its greeting then lost a write (`write-soon-after-cut-succeeds`). `TestAResetDoesNotWaitForAGreetingThatHasLongBeenIgnored` was seen to fail with that form.
 
-**Cost.** A sender that ignores a greeting learns of a cut 200 ms later, as it would on a longer route.
+**Cost.** If a cut closely follows bytes that a sender ignores, it learns of that up to 200 ms later, as it would on a longer route.
+`TestAResetDoesNotWaitForAGreetingThatHasJustCome` is expected to fail.
 
 **Test.** `TestAResetGivesAProgramAMomentToReadAShortDownload`, seen to fail without the fix.
 

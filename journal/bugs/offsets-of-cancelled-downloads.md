@@ -11,3 +11,6 @@ Found by independent testers of the connectors and the servers, both models (`ca
 **Tests:** `TestACancelledDownloadStatesWhatItsProgramGot`, `TestCutWaitsForAcknowledgementsThatAFadeHoldsUp`.
 
 **Still open.** The count can be too low for a program off loopback that resets or falls silent. `TestCutCountsWhatAPeerReadBeforeItFellSilent` shows the silence, and is expected to fail.
+
+No fix exists for the silence. If a link dies just before the last bytes, or just before their acknowledgement, the client has seen the same packets, and the program has read different amounts.
+A reset can carry the true count in its header, but `TCP_INFO` does not show that, and to capture the packet would take privileges. That was not built.
