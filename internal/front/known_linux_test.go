@@ -29,7 +29,7 @@ func TestAWriteAfterACutFailsThoughMuchIsUnread(t *testing.T) {
 }
 
 func TestAResetDoesNotWaitForAGreetingThatHasJustCome(t *testing.T) {
-	testkit.KnownIssue(t, `a write would have succeeded`, "a write after a cut succeeds for 200 ms after the last bytes that its program has left unread")
+	testkit.KnownIssue(t, `a write would have succeeded`, "a write after a cut succeeds if all that its program has left unread came in the last 200 ms")
 	if took := quickestCut(t, 0); took >= 100*time.Millisecond {
 		t.Errorf("a write would have succeeded for %v", took)
 	}

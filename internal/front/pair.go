@@ -61,7 +61,7 @@ type Pair struct {
 
 	// These are for the downloader's looks at the application's own socket.
 	lookedAt uint64 // sent, at its last look
-	wroteAt  time.Time
+	ages     downloadAges
 	orphaned bool
 	doubting atomic.Bool // a look is due
 }
@@ -146,7 +146,7 @@ func (p *Pair) Down() io.Writer { return writerFunc(p.writeDown) }
 func (p *Pair) writeDown(b []byte) (n int, err error) {
 	if p.expectMessage(); !p.closedBehindUpload() {
 		if n, err = p.app.Write(b); err == nil {
-			p.wroteAt = time.Now()
+			p.ages.wrote(p.app.Written())
 			return n, nil
 		}
 	}

@@ -15,8 +15,8 @@ const (
 	// moves less between two pieces of the download, and has nothing queued, has no backlog.
 	lookAfter = 4 << 10
 
-	// leastDownload is what Node.js reads before it pauses. An application that has read less, greetingAfter
-	// after the last bytes came, may be ignoring a greeting, and must find the reset at its next write.
+	// leastDownload is what Node.js reads before it pauses. An application that has read less, and has left
+	// a byte unread for greetingAfter, may be ignoring a greeting, and must find the reset at its next write.
 	leastDownload, greetingAfter = 16 << 10, 200 * time.Millisecond
 	// So must one that leaves a few bytes unread for leftoverAfter, such as a last line end.
 	maxLeftover, leftoverAfter = 1 << 10, time.Second
@@ -68,9 +68,37 @@ func (p *Pair) awaitReader() {
 		if unread != last {
 			last, readAt = unread, time.Now()
 		}
-		ignored := app.Acked < unread+leastDownload && time.Since(p.wroteAt) > greetingAfter || unread <= maxLeftover && time.Since(readAt) > leftoverAfter
-		if app.End || app.Closed || unread == 0 || ignored || !ctxtime.Sleep(p.ctx, wait) {
+		nap := wait
+		if read := app.Acked - min(app.Acked, unread); read < leastDownload {
+			nap = min(nap, p.ages.momentLeft(read))
+		}
+		ignored := nap <= 0 || unread <= maxLeftover && time.Since(readAt) > leftoverAfter
+		if app.End || app.Closed || unread == 0 || ignored || !ctxtime.Sleep(p.ctx, nap) {
 			return
 		}
 	}
+}
+
+// downloadAges tells how long ago the bytes of a download were written. It may make them younger, never older.
+type downloadAges struct {
+	old, marked      uint64 // the bytes below these are older than greetingAfter, and as old as markedAt
+	markedAt, lastAt time.Time
+}
+
+// wrote notes that the bytes below end have been written.
+func (a *downloadAges) wrote(end uint64) {
+	if a.lastAt = time.Now(); a.lastAt.Sub(a.markedAt) > greetingAfter {
+		a.old, a.marked, a.markedAt = a.marked, end, a.lastAt
+	}
+}
+
+// momentLeft returns how long it is until the byte at offset has waited for greetingAfter.
+func (a *downloadAges) momentLeft(offset uint64) time.Duration {
+	switch {
+	case offset < a.old:
+		return 0
+	case offset < a.marked:
+		return greetingAfter - time.Since(a.markedAt)
+	}
+	return greetingAfter - time.Since(a.lastAt)
 }

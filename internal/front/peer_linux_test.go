@@ -97,14 +97,17 @@ func TestAResetGivesAProgramAMomentToReadAShortDownload(t *testing.T) {
 	}
 }
 
-// quickestCut returns how soon, at best, a program is reset that has ignored a greeting for so long.
-func quickestCut(t *testing.T, ignored time.Duration) time.Duration {
+// quickestCut returns how soon, at best, a program is reset that has ignored a greeting for so long, and is then sent more.
+func quickestCut(t *testing.T, ignored time.Duration, more ...string) time.Duration {
 	best := time.Hour
 	for try := 0; try < 10 && best >= 100*time.Millisecond; try++ {
 		c, _, p := paired(t)
 		needSockDiag(t, c)
 		ft.Send(t, p.Down(), "hello")
 		time.Sleep(ignored)
+		for _, text := range more {
+			ft.Send(t, p.Down(), text)
+		}
 		began := time.Now()
 		p.Cut(nil)
 		best = min(best, time.Since(began))
@@ -115,6 +118,25 @@ func quickestCut(t *testing.T, ignored time.Duration) time.Duration {
 func TestAResetDoesNotWaitForAGreetingThatHasLongBeenIgnored(t *testing.T) {
 	if took := quickestCut(t, 250*time.Millisecond); took >= 200*time.Millisecond {
 		t.Errorf("a write would have succeeded for %v", took)
+	}
+}
+
+func TestAResetDoesNotWaitForAFarewellBehindAnIgnoredGreeting(t *testing.T) {
+	if took := quickestCut(t, 250*time.Millisecond, "goodbye"); took >= 100*time.Millisecond {
+		t.Errorf("a write would have succeeded for %v", took)
+	}
+}
+
+func TestAProgramThatHasReadItsGreetingHasAMomentForWhatFollows(t *testing.T) {
+	c, _, p := paired(t)
+	needSockDiag(t, c)
+	ft.Send(t, p.Down(), "hello")
+	ft.Expect(t, c, "hello")
+	time.Sleep(250 * time.Millisecond)
+	began := time.Now()
+	ft.Send(t, p.Down(), "half")
+	if p.Cut(nil); time.Since(began) < 200*time.Millisecond {
+		t.Errorf("the reset came %v behind unread bytes", time.Since(began))
 	}
 }
 

@@ -11,7 +11,7 @@ which may be a sender that ignores a greeting. A reader that had not yet been sc
 ignored its greeting then lost a write (`write-soon-after-cut-succeeds`). `TestAResetDoesNotWaitForAGreetingThatHasLongBeenIgnored` was seen to fail with that form.
 
 **Cost.** If a cut closely follows bytes that a sender ignores, it learns of that up to 200 ms later, as it would on a longer route.
-`TestAResetDoesNotWaitForAGreetingThatHasJustCome` is expected to fail.
+`TestAResetDoesNotWaitForAGreetingThatHasJustCome` is expected to fail. [A later fix](a-write-after-a-farewell.md) narrows that.
 
 **Test.** `TestAResetGivesAProgramAMomentToReadAShortDownload`, seen to fail without the fix.
 
