@@ -35,6 +35,10 @@ type ending struct {
 	rejected    bool    // an abort is the destination's fault
 	passedOn    *uint64 // what Abandon gave for the download's offset
 
+	// While a proxy rewrites the download, an event is only owed. It then states what was given.
+	rewriting, owed bool
+	given           *uint64
+
 	// What earlier exchanges wrote and read, which the event leaves out.
 	writtenBefore, readBefore uint64
 
@@ -128,7 +132,22 @@ func (c *Conn) Release() bool {
 func (c *Conn) NextExchange() {
 	c.client.mu.Lock()
 	defer c.client.mu.Unlock()
-	c.writtenBefore, c.readBefore = c.written, c.read
+	c.writtenBefore, c.readBefore, c.given = c.written, c.read, nil
+}
+
+// Rewrite is for a proxy that changes the download as it passes it on. A stream_reset event
+// then waits, even beyond Close, until the proxy calls gave with how many bytes its application got.
+func (c *Conn) Rewrite() (gave func(n uint64)) {
+	c.client.mu.Lock()
+	defer c.client.mu.Unlock()
+	c.rewriting = true
+	return func(n uint64) {
+		c.client.mu.Lock()
+		defer c.client.mu.Unlock()
+		if c.rewriting, c.given = false, &n; c.owed {
+			c.logResetLocked()
+		}
+	}
 }
 
 // Reject is for a proxy that finds the destination's answer malformed or cut short.
@@ -158,7 +177,7 @@ func (c *Conn) Abandon(lost uint64) error {
 		if !c.interrupted && passed < c.reset.DownDelivered {
 			c.logResetLocked()
 		}
-	case c.ended && (lost > 0 || c.stream.Readable() > 0):
+	case c.ended && (lost > 0 || c.rejected || c.stream.Readable() > 0):
 		e := &session.ResetError{Stream: c.stream.ID(), Reason: session.ReasonAborted, UpDelivered: c.written, UpExact: true}
 		if e.UpConfirmed, _ = c.stream.Confirmed(); c.interrupted {
 			e.Reason = session.ReasonClosed
@@ -209,6 +228,9 @@ func (c *Conn) resetLocked(e *session.ResetError) {
 }
 
 func (c *Conn) logResetLocked() {
+	if c.owed = c.rewriting; c.owed {
+		return
+	}
 	reset := c.reset.Reset
 	if c.passedOn != nil {
 		reset.DownDelivered = *c.passedOn
@@ -216,6 +238,9 @@ func (c *Conn) logResetLocked() {
 	reset.UpDelivered -= min(reset.UpDelivered, c.writtenBefore)
 	reset.UpConfirmed -= min(reset.UpConfirmed, c.writtenBefore)
 	reset.DownDelivered -= min(reset.DownDelivered, c.readBefore)
+	if c.given != nil {
+		reset.DownDelivered = *c.given
+	}
 	c.client.events.add(Event{Name: report.StreamReset, Reason: c.reset.Reason, Reset: &reset})
 }
 

@@ -1,9 +1,11 @@
 package client_test
 
 import (
+	"bufio"
 	"errors"
 	"io"
 	"net"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -75,6 +77,49 @@ func TestABadAnswerIsNotBlamedOnTheProgram(t *testing.T) {
 		if e := testkit.Receive(t, p.resets); e.Reason != "bad_response" {
 			t.Errorf("the program read %q, and the reason is %s", got, e.Reason)
 		}
+	}
+}
+
+func TestOneEventStatesWhatAProgramGotOfAnAnswerThatWasRewritten(t *testing.T) {
+	const chunked = "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n4\r\nhalf\r\n"
+	for name, tc := range map[string]struct{ version, answer string }{
+		"chunks taken off": {"1.0", chunked},
+		"chunks added":     {"1.1", "HTTP/1.1 200 OK\r\n\r\nhalf"},
+		"half a size":      {"1.1", chunked + "10"},
+		"fields taken off": {"1.1", "HTTP/1.1 200 OK\r\nKeep-Alive: timeout=5\r\nContent-Length: 8\r\n\r\nhalf"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := startProxy(t)
+			host := serve(t, func(c *net.TCPConn) {
+				_, _ = http.ReadRequest(bufio.NewReader(c))
+				_, _ = io.WriteString(c, tc.answer)
+				resetOnceAcknowledged(c)
+			})
+			c := ft.Dial(t, p.port)
+			ft.Send(t, c, "GET http://"+host+"/ HTTP/"+tc.version+"\r\n\r\n")
+			got, _ := io.ReadAll(c)
+			if e := testkit.Receive(t, p.resets); e.DownDelivered != uint64(len(got)) || e.Reason != "destination_reset" {
+				t.Errorf("the program read %d bytes; the event says %s and %+v", len(got), e.Reason, *e.Reset)
+			}
+			p.stop()
+			p.resets.expectNone(t)
+		})
+	}
+}
+
+func TestAnEventCountsNoEarlierAnswerOnItsProgramsConnection(t *testing.T) {
+	p := startProxy(t)
+	c := p.request("Content-Length: 0", func(c *net.TCPConn) { _, _ = c.Write(earlyReply(2, 2)) })
+	ft.Expect(t, c, string(earlyReply(2, 2)))
+	host := serve(t, func(c *net.TCPConn) {
+		_, _ = http.ReadRequest(bufio.NewReader(c))
+		_, _ = c.Write(reply(20, 10))
+		resetOnceAcknowledged(c)
+	})
+	ft.Send(t, c, "GET http://"+host+"/ HTTP/1.1\r\n\r\n")
+	got, _ := io.ReadAll(c)
+	if e := testkit.Receive(t, p.resets); e.DownDelivered != uint64(len(got)) {
+		t.Errorf("the program read %d bytes; the event says %+v", len(got), *e.Reset)
 	}
 }
 

@@ -613,7 +613,7 @@ func TestAProgramThatWithholdsItsBodyGetsTheServersEnd(t *testing.T) {
 	}
 }
 
-func TestAStopStatesAnOffsetInTheStreamThoughChunksWereAdded(t *testing.T) {
+func TestAStopStatesWhatAProgramGotThoughChunksWereAdded(t *testing.T) {
 	testkit.Slow(t)
 	const head, size = "HTTP/1.1 200 OK\r\n\r\n", 450 << 10
 	p := startProxy(t)
@@ -622,8 +622,8 @@ func TestAStopStatesAnOffsetInTheStreamThoughChunksWereAdded(t *testing.T) {
 	testkit.Eventually(t, "the download arrives", func() bool { return p.Status().BytesReceived > size })
 	p.stop()
 	got, _ := io.ReadAll(c)
-	if e, want := testkit.Receive(t, p.resets), len(head)+bytes.Count(got, []byte{0}); e.DownDelivered != uint64(want) {
-		t.Errorf("the program read up to %d; the event says %+v", want, *e.Reset)
+	if e := testkit.Receive(t, p.resets); e.DownDelivered != uint64(len(got)) {
+		t.Errorf("the program read %d bytes; the event says %+v", len(got), *e.Reset)
 	}
 }
 

@@ -16,7 +16,7 @@ func TestAWriteAfterACutFailsThoughMuchIsUnread(t *testing.T) {
 	testkit.Must(p.Down().Write(make([]byte, 32_000)))
 	testkit.Must(io.CopyN(io.Discard, c, 30_000))
 	cut := make(chan struct{})
-	go func() { p.Cut(nil); close(cut) }()
+	go func() { p.Cut(); close(cut) }()
 	select {
 	case <-cut:
 	case <-time.After(3 * time.Second):

@@ -55,6 +55,8 @@ type Pair struct {
 	writes  atomic.Uint64 // counts each write to far as it begins and as it ends
 	reset   appReset
 	cutApp  func() (acked uint64)
+	settle  func()        // ends what Rewrite began
+	missed  uint64        // bytes that app's socket took, and a cut kept from the application
 	refused atomic.Bool   // the application has written to a stream that is cut
 	unread  atomic.Uint64 // bytes of the download that app's socket did not take
 	sated   atomic.Bool   // no more of them are fetched
@@ -76,7 +78,7 @@ type accountable interface {
 
 // Join pairs app with far. When ctx ends, they have stopGrace to finish.
 func Join(ctx context.Context, app App, far Stream) *Pair {
-	p := &Pair{app: app, far: far, stopping: ctx, cutApp: sync.OnceValue(app.Cut)}
+	p := &Pair{app: app, far: far, stopping: ctx, cutApp: sync.OnceValue(app.Cut), settle: func() {}}
 	p.ctx, p.tearDown = context.WithCancelCause(context.WithoutCancel(ctx))
 	giveBack := func() {}
 	if c, ok := app.(*Conn); ok {
@@ -87,8 +89,17 @@ func Join(ctx context.Context, app App, far Stream) *Pair {
 		}
 	}
 	unwatch := context.AfterFunc(ctx, p.stop)
-	p.release = sync.OnceFunc(func() { unwatch(); p.tearDown(errLeft); giveBack() })
+	p.release = sync.OnceFunc(func() { unwatch(); p.tearDown(errLeft); p.settle(); giveBack() })
 	return p
+}
+
+// Rewrite is for a downloader that does not pass on the stream's bytes as they are, and comes before its
+// first write. The stream's event then waits for the pair's end, and counts what the application was given.
+func (p *Pair) Rewrite() {
+	if far, ok := p.far.(interface{ Rewrite() func(uint64) }); ok {
+		start, gave := p.app.Written(), far.Rewrite()
+		p.settle = func() { gave(max(p.app.Written()-p.missed, start) - start) }
+	}
 }
 
 // abort resets the application, and wakes the downloader to end the stream.
@@ -217,14 +228,14 @@ func (p *Pair) Reject() {
 	}
 }
 
-// Cut resets both ends, once the application has all that was written. lost
-// says how much of what was read from the stream lies beyond a count of Written.
-func (p *Pair) Cut(lost func(acked uint64) uint64) {
+// Cut resets both ends, once the application has all that was written.
+func (p *Pair) Cut() {
 	defer p.release()
 	if p.Drain() {
 		p.awaitReader()
 	}
 	acked := p.cutApp()
+	p.missed = p.app.Written() - min(acked, p.app.Written())
 	far, ok := p.far.(accountable)
 	if !ok {
 		_ = p.far.Abort()
@@ -233,5 +244,5 @@ func (p *Pair) Cut(lost func(acked uint64) uint64) {
 	if p.stopping.Err() != nil && !errors.Is(context.Cause(p.ctx), errAborted) {
 		far.Interrupt()
 	}
-	_ = far.Abandon(lost(acked))
+	_ = far.Abandon(p.missed + p.unread.Load())
 }

@@ -76,7 +76,7 @@ func TestAResetWaitsUntilADownloadHasBeenRead(t *testing.T) {
 	testkit.Must(p.Down().Write(make([]byte, 30_000)))
 	testkit.Must(io.CopyN(io.Discard, c, 20_000))
 	cut := make(chan struct{})
-	go func() { p.Cut(nil); close(cut) }()
+	go func() { p.Cut(); close(cut) }()
 	select {
 	case <-cut:
 		t.Fatal("the reset came behind unread bytes")
@@ -92,7 +92,7 @@ func TestAResetGivesAProgramAMomentToReadAShortDownload(t *testing.T) {
 	needSockDiag(t, c)
 	began := time.Now()
 	testkit.Must(p.Down().Write(make([]byte, 5000)))
-	if p.Cut(nil); time.Since(began) < 200*time.Millisecond {
+	if p.Cut(); time.Since(began) < 200*time.Millisecond {
 		t.Errorf("the reset came %v behind unread bytes", time.Since(began))
 	}
 }
@@ -109,7 +109,7 @@ func quickestCut(t *testing.T, ignored time.Duration, more ...string) time.Durat
 			ft.Send(t, p.Down(), text)
 		}
 		began := time.Now()
-		p.Cut(nil)
+		p.Cut()
 		best = min(best, time.Since(began))
 	}
 	return best
@@ -135,7 +135,7 @@ func TestAProgramThatHasReadItsGreetingHasAMomentForWhatFollows(t *testing.T) {
 	time.Sleep(250 * time.Millisecond)
 	began := time.Now()
 	ft.Send(t, p.Down(), "half")
-	if p.Cut(nil); time.Since(began) < 200*time.Millisecond {
+	if p.Cut(); time.Since(began) < 200*time.Millisecond {
 		t.Errorf("the reset came %v behind unread bytes", time.Since(began))
 	}
 }
@@ -146,7 +146,7 @@ func TestAResetDoesNotWaitForALeftoverToBeRead(t *testing.T) {
 	testkit.Must(p.Down().Write(make([]byte, 30_001)))
 	testkit.Must(io.CopyN(io.Discard, c, 30_000))
 	cut := make(chan struct{})
-	go func() { p.Cut(nil); close(cut) }()
+	go func() { p.Cut(); close(cut) }()
 	testkit.Receive(t, cut)
 }
 

@@ -41,7 +41,7 @@ func (p *Pair) Splice() {
 		whole = p.far.WaitDelivered(p.ctx) == nil && p.Drain()
 	}
 	if !whole {
-		p.Cut(func(acked uint64) uint64 { return p.app.Written() - min(acked, p.app.Written()) + p.unread.Load() })
+		p.Cut()
 		return
 	}
 	p.app.Close()

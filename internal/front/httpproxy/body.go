@@ -144,21 +144,21 @@ func (r *reader) readChunkLine() (line []byte, err error) {
 
 // copyInChunks gives a body that ends with its connection a length. If it is
 // cut, the last chunk is never written.
-func (b *body) copyInChunks(w, data io.Writer) error {
-	if err := front.Copy(chunkWriter{w, data}, b, b.wait); err != nil {
+func (b *body) copyInChunks(w io.Writer) error {
+	if err := front.Copy(chunkWriter{w}, b, b.wait); err != nil {
 		return err
 	}
 	return writeHead(w, head{line: "0"})
 }
 
-type chunkWriter struct{ framing, data io.Writer }
+type chunkWriter struct{ to io.Writer }
 
 func (w chunkWriter) Write(p []byte) (n int, err error) {
-	if _, err = fmt.Fprintf(w.framing, "%x\r\n", len(p)); err == nil {
-		n, err = w.data.Write(p)
+	if _, err = fmt.Fprintf(w.to, "%x\r\n", len(p)); err == nil {
+		n, err = w.to.Write(p)
 	}
 	if err == nil {
-		_, err = io.WriteString(w.framing, "\r\n")
+		_, err = io.WriteString(w.to, "\r\n")
 	}
 	return n, err
 }

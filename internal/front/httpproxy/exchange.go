@@ -24,7 +24,6 @@ type exchange struct {
 	appIn, farIn *reader
 	req          request
 	to           dest.Addr
-	offsets      offsets
 
 	closes  *closes
 	kept    kept
@@ -44,7 +43,7 @@ type exchange struct {
 // run reports whether the application's connection can carry another request.
 func (x *exchange) run(ctx context.Context) bool {
 	x.farIn, x.sent, x.stopped = newReader(x.far), make(chan error, 1), make(chan struct{})
-	x.offsets = offsets{app: x.app, from: x.farIn, start: x.app.Written()}
+	x.pair.Rewrite()
 	x.withheld.Store(x.req.asksFirst() && x.req.ContentLength != 0)
 	request := x.req.message(x.appIn)
 	go x.send(request)
@@ -140,19 +139,11 @@ func (x *exchange) passEnd(request *body) {
 }
 
 func (x *exchange) pass(resp response, connection string) error {
-	m := resp.message(x.farIn, x.req, connection)
-	x.offsets.bare = m.body.bare
-	return m.write(x.pair.Down(), x)
-}
-
-// Write passes on a piece of the response's body.
-func (x *exchange) Write(p []byte) (int, error) {
-	x.offsets.add(len(p))
-	return x.pair.Down().Write(p)
+	return resp.message(x.farIn, x.req, connection).write(x.pair.Down())
 }
 
 func (x *exchange) cut() bool {
-	x.pair.Cut(x.offsets.lost)
+	x.pair.Cut()
 	return false
 }
 

@@ -101,16 +101,15 @@ func (m *message) addCodings(h head) {
 	m.add("Transfer-Encoding", strings.Join(append(h.otherCodings(), "chunked"), ", "))
 }
 
-// write passes on each piece of the body as it arrives. Those go to data, and
-// what the proxy has made to w.
-func (m message) write(w, data io.Writer) error {
+// write passes on each piece of the body as it arrives.
+func (m message) write(w io.Writer) error {
 	if err := writeHead(w, m.head); err != nil {
 		return err
 	}
 	if m.addChunks {
-		return m.body.copyInChunks(w, data)
+		return m.body.copyInChunks(w)
 	}
-	return front.Copy(data, m.body, m.body.wait)
+	return front.Copy(w, m.body, m.body.wait)
 }
 
 func writeHead(w io.Writer, h head) error {

@@ -102,9 +102,6 @@ func (r *reader) putBack(h head) error {
 
 func (r *reader) buffered() int { return r.Buffered() + r.source.putBack.Len() }
 
-// consumed returns the offset in the stream that has been read up to.
-func (r *reader) consumed() uint64 { return r.source.read - uint64(r.buffered()) }
-
 // takeBuffered removes and returns what was read ahead.
 func (r *reader) takeBuffered() []byte {
 	b := make([]byte, r.buffered())
