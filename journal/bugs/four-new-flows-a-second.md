@@ -27,9 +27,4 @@ Where two exits share an address, an account gets about 17 flows a second of the
 
 Repeated runs on crowded cores showed that a flow which needed an advance was dropped if the reserved ports ran out just then. It now waits for the next record, as others do. `TestAFlowThatNeedsAnAdvanceWaitsForTheNextRecord` failed before that.
 
-## After a crash (open)
-
-An independent tester of the fixes, a model, had one account ask for 120 flows a second, and killed the exit after 150 s: `busy-account-and-crash-starve-others`.
-Another account then got no flow to that server for about 19 s, and ports passed between the two after 321 s. So the costs that are calculated above do not hold across a crash.
-No flow got another's datagram, and no port returned within 300 s. By reading, the crash forgets the advance, and the account gets it again.
-We kept the fix, since the old bug lost flows at 30 a second with no fault at all.
+A crash let the advance [use up a server's ports](an-advance-after-a-crash.md).

@@ -7,8 +7,13 @@ import (
 	"larchway.example/larchway/internal/fleet"
 )
 
-// leftIdle ports are never advanced. One account's allowance cannot make them all rest from a peer.
-const leftIdle = 2 * freshBurst
+const (
+	// leftIdle ports are never advanced. One account's allowance cannot make them all rest from a peer.
+	leftIdle = 2 * freshBurst
+	// Nor are the last leftRested that do not rest from the flow's peer. After a crash most idle ports
+	// can rest from it, while the account that used them has its allowance again.
+	leftRested = freshBurst
+)
 
 // An advance is what an account has taken beyond its allowance of idle ports. Many short flows to
 // one peer need that, since each one's port must rest before it can serve another. The account then
@@ -28,7 +33,8 @@ func (ps *ports) advanceLocked(now time.Time, account fleet.AccountID, from neti
 		a = new(advance)
 	}
 	var p *port
-	if ps.affordsLocked(a.size+1, q.advanced+1, from) {
+	way := way{from, classOf(to)}
+	if ps.affordsLocked(a.size+1, q.advanced+1, from) && ps.restedLocked(now, way) > leftRested {
 		p = ps.bindLocked(now, from, to, &q.reserved)
 	}
 	if p == nil {
@@ -38,6 +44,7 @@ func (ps *ports) advanceLocked(now time.Time, account fleet.AccountID, from neti
 	ps.quota.Charge(account, 1)
 	a.size, a.from, q.advances[account] = a.size+1, from, a
 	p.advance, q.advanced = a, q.advanced+1
+	q.rested[way]--
 	return p
 }
 
@@ -48,6 +55,31 @@ func (ps *ports) affordsLocked(size, total int, from netip.Addr) bool {
 	owned := ps.forFlows() / (1 + len(ps.neighbours) + len(ps.sharersLocked(from)))
 	idle := len(q.idle) + len(q.pending) + len(q.reserved) - (q.size() - owned)
 	return idle >= leftIdle && 3*(size+total) <= 5*idle
+}
+
+// A way leads from one of the exit's addresses to a class of peers.
+type way struct {
+	from netip.Addr
+	to   classes
+}
+
+// restedLocked returns how many idle ports could go a way, or twice leftRested if more could.
+func (ps *ports) restedLocked(now time.Time, w way) int {
+	q := &ps.queue
+	n, counted := q.rested[w]
+	if counted {
+		return n
+	}
+	sharers := ps.sharersLocked(w.from)
+	for _, list := range [][]uint16{q.reserved, q.pending, q.idle} {
+		for i := 0; i < len(list) && n < 2*leftRested; i++ {
+			if p := list[i]; ps.ownsLocked(p) && ps.winsLocked(p, sharers) && ps.past[p].restsFrom(now).classes&w.to == 0 {
+				n++
+			}
+		}
+	}
+	q.rested[w] = n
+	return n
 }
 
 // keepLocked reports whether a port that has settled stays with its account. One that was taken from

@@ -198,3 +198,20 @@ func TestAFlowThatNeedsAnAdvanceWaitsForTheNextRecord(t *testing.T) {
 		t.Error("its datagram is dropped, though only the reserved ports are unusable")
 	}
 }
+
+func TestACrashLetsNoAccountUseUpAServersPorts(t *testing.T) {
+	for _, before := range []time.Duration{restFor / 2, restFor * 5 / 6} {
+		t.Run(before.String(), func(t *testing.T) {
+			c, refused := newChurn(t), 0
+			load := func() {
+				c.flows(c.head, 1, popular, 85)
+				refused += c.flows(c.head, 2, popular, 2)
+			}
+			c.run(before, load)
+			c.restart()
+			if c.run(2*restFor, load); refused > 0 {
+				t.Errorf("%d flows of another account got no port", refused)
+			}
+		})
+	}
+}

@@ -65,11 +65,13 @@ type portQueue struct {
 
 	advances map[fleet.AccountID]*advance
 	advanced int // the sum of their sizes
+	// rested saves counting again until ports next settle.
+	rested map[way]int
 }
 
 // newPortQueue starts with an order that no stranger can guess.
 func newPortQueue(r portRange) portQueue {
-	q := portQueue{portRange: r, advances: map[fleet.AccountID]*advance{}}
+	q := portQueue{portRange: r, advances: map[fleet.AccountID]*advance{}, rested: map[way]int{}}
 	for _, i := range rand.Perm(r.size()) {
 		q.idle = append(q.idle, r.low+uint16(i))
 	}

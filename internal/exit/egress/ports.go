@@ -315,6 +315,7 @@ func (ps *ports) settle(now time.Time) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	ps.claimed = [2]portSet{{}, ps.claimed[0]}
+	clear(ps.queue.rested)
 	ps.repayLocked(now)
 	ps.topUpLocked()
 }
