@@ -125,6 +125,7 @@ type flight struct {
 	ended chan struct{}
 	found dnsstub.Answer
 	err   error
+	took  time.Duration
 }
 
 type flightKey struct {
@@ -132,17 +133,25 @@ type flightKey struct {
 	question
 }
 
+// ask asks again if a flight that it joined met silence, since the server may have come back
+// after that one's last query. In all, it waits as long as it would have alone.
 func (r *resolver) ask(ctx context.Context, sockets Sockets, q question) (dnsstub.Answer, error) {
-	found, joined, err := r.share(ctx, sockets, q)
-	if joined && os.IsTimeout(err) { // the server may have come back since that flight last asked
-		found, _, err = r.share(ctx, sockets, q)
+	began := time.Now()
+	f, joined := r.share(ctx, sockets, q)
+	if joined && os.IsTimeout(f.err) {
+		rest, cancel := context.WithDeadline(ctx, began.Add(max(f.took, dnsstub.UsualTimeout)))
+		defer cancel()
+		if again, _ := r.share(rest, sockets, q); again.err == nil || rest.Err() == nil {
+			f = again
+		}
 	}
-	return found, err
+	return f.found, f.err
 }
 
-func (r *resolver) share(ctx context.Context, sockets Sockets, q question) (_ dnsstub.Answer, joined bool, _ error) {
+// share returns a flight that has ended, or one that has only the caller's own error.
+func (r *resolver) share(ctx context.Context, sockets Sockets, q question) (_ *flight, joined bool) {
 	if err := sockets.BeginQuestion(ctx, q.name); err != nil {
-		return dnsstub.Answer{}, false, err
+		return &flight{err: err}, false
 	}
 	key := flightKey{sockets, q}
 	f, isNew := r.join(key)
@@ -153,9 +162,9 @@ func (r *resolver) share(ctx context.Context, sockets Sockets, q question) (_ dn
 	}
 	select {
 	case <-f.ended:
-		return f.found, !isNew, f.err
+		return f, !isNew
 	case <-ctx.Done():
-		return dnsstub.Answer{}, false, ctx.Err()
+		return &flight{err: ctx.Err()}, false
 	}
 }
 
@@ -177,11 +186,12 @@ func (r *resolver) fly(ctx context.Context, key flightKey, f *flight) {
 	defer cancel()
 	began := time.Now()
 	f.found, f.err = r.askInTurn(ctx, key.account, key.question)
+	f.took = time.Since(began)
 	r.mu.Lock()
 	delete(r.flights, key)
 	r.mu.Unlock()
 	if close(f.ended); os.IsTimeout(f.err) {
-		time.AfterFunc(forwarderPatience-time.Since(began), func() { key.account.EndQuestion(key.name) })
+		time.AfterFunc(forwarderPatience-f.took, func() { key.account.EndQuestion(key.name) })
 	} else {
 		key.account.EndQuestion(key.name)
 	}

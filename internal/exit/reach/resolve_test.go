@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"os"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -100,4 +101,27 @@ func TestWhoAsksAfterAnOutageDoesNotShareItsFailure(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 	})
+}
+
+func TestWhoJoinsAQuestionWaitsNoLongerThanAlone(t *testing.T) {
+	for _, late := range []time.Duration{time.Millisecond, 2 * time.Second, 4 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			r, network := &resolver{server: slowServer}, &slowNetwork{back: time.Now().Add(time.Hour)}
+			waits := make(chan time.Duration, 2)
+			ask := func() {
+				began := time.Now()
+				if _, err := r.ask(t.Context(), network, question{"slow.test.", ipv4}); !errors.Is(err, os.ErrDeadlineExceeded) {
+					t.Errorf("silence gave %v", err)
+				}
+				waits <- time.Since(began)
+			}
+			go ask()
+			time.Sleep(late)
+			ask()
+			if first, second := <-waits, <-waits; second > first {
+				t.Errorf("one that came %v late waited %v, and the first %v", late, second, first)
+			}
+			time.Sleep(time.Minute)
+		})
+	}
 }

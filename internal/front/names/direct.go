@@ -107,9 +107,14 @@ func (r *Resolver) lookUpWhole(ctx context.Context, name string, forGuest bool) 
 	} else if r.isForSystem(name) {
 		return r.system(ctx, name+".")
 	}
+	began := time.Now()
 	found, joined := r.searchOnce(ctx, name, forGuest)
 	if joined && found.isSilence() { // the server may have come back since that search last asked
-		found, _ = r.searchOnce(ctx, name, forGuest)
+		rest, cancel := context.WithDeadline(ctx, began.Add(max(found.took, r.settings().Timeout)))
+		defer cancel()
+		if again, _ := r.searchOnce(rest, name, forGuest); again.err == nil || rest.Err() == nil {
+			found = again
+		}
 	}
 	switch {
 	case found.err != nil:
@@ -127,7 +132,10 @@ func (r *Resolver) searchOnce(ctx context.Context, name string, forGuest bool) (
 	shared := r.searches.DoChan(fmt.Sprintln(name, forGuest, settings.Servers), func() (any, error) {
 		s := search{Resolver: r, name: name, timeout: settings.Timeout, passedOn: forGuest}
 		s.ask, led = s.askForAddresses, true
-		return s.inTurn(context.WithoutCancel(ctx), settings.Servers, maxForwarders), nil
+		began := time.Now()
+		found := s.inTurn(context.WithoutCancel(ctx), settings.Servers, maxForwarders)
+		found.took = time.Since(began)
+		return found, nil
 	})
 	select {
 	case found := <-shared:
@@ -154,6 +162,7 @@ type result struct {
 	addrs  []netip.Addr
 	exists bool // see dnsstub.Answer
 	err    error
+	took   time.Duration // if it is of a whole search
 }
 
 func (r result) isSilence() bool {
@@ -245,7 +254,7 @@ func (s search) askUntilAnswered(ctx context.Context, server netip.AddrPort, kin
 		go func() {
 			answer, err := dnsstub.Ask(ctx, s.dial, server, s.name, kind, s.timeout)
 			select {
-			case first <- result{server, answer.Addrs, answer.Exists, err}:
+			case first <- result{server: server, addrs: answer.Addrs, exists: answer.Exists, err: err}:
 			default:
 			}
 		}()

@@ -14,6 +14,7 @@ import (
 
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/front/rules"
+	"larchway.example/larchway/internal/sys/dnsstub"
 )
 
 func TestOneNameWithNoAnswerForIPv6ShortensNoOthersWait(t *testing.T) {
@@ -94,4 +95,34 @@ func TestOnlyANameThatItsResolverDeniesIsDenied(t *testing.T) {
 			t.Errorf("%v became %v", code, m.RCode)
 		}
 	}
+}
+
+// An unansweredMachine has each query fail only when its time is up.
+type unansweredMachine struct{ machine }
+
+func (*unansweredMachine) Exempt(string, string, syscall.RawConn) error {
+	time.Sleep(dnsstub.UsualTimeout)
+	return os.ErrDeadlineExceeded
+}
+
+func TestWhoJoinsASearchWaitsNoLongerThanAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, waits := capture(t, dnsstub.UsualTimeout), make(chan time.Duration)
+		c.Bypass = new(unansweredMachine)
+		c.use(router, netip.MustParseAddrPort("192.0.2.53:53"))
+		for range 2 {
+			go func() {
+				began := time.Now()
+				if _, err := c.LookUpDirect(t.Context(), "site.test"); !os.IsTimeout(err) {
+					t.Errorf("silence gave %v", err)
+				}
+				waits <- time.Since(began)
+			}()
+			time.Sleep(time.Second)
+		}
+		if first, second := <-waits, <-waits; second > first {
+			t.Errorf("the second waited %v, and the first %v", second, first)
+		}
+		time.Sleep(time.Minute)
+	})
 }
