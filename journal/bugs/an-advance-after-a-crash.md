@@ -10,7 +10,8 @@
 
 To store advances in the record of ports was not built. It changes a format that other exits keep, and names accounts in it.
 
-**Cost.** After a crash the busy account is refused sooner. A class is an eighth of all servers, so the count errs towards refusing an advance.
+**Cost.** After a crash the busy account is refused sooner: in the tester's case it got almost no flow to that server for over a minute. A class is an eighth of all servers, so the count errs towards refusing an advance.
 The 35 minutes that were calculated for a port's way from one account to another still do not hold across a crash. The floor of five minutes does.
 
 **Test.** `TestACrashLetsNoAccountUseUpAServersPorts` was seen to fail without the fix: the other account lost 142 flows after a crash at 150 s, and 353 after one at 250 s. It now loses none.
+In the tester's case it loses two, and no port passes between the accounts within 370 s.
