@@ -100,7 +100,7 @@ func (l layout) chains() []chain {
 	for _, name := range l.bridges { // br_netfilter shows this hook what a bridge only switches
 		links.rules = append(links.rules, accept("within "+name, comesBy(name), leavesBy(name)))
 	}
-	return slices.Concat([]chain{links, l.guestsChain(), l.servedChain(), l.advertisedChain()}, fixedChains(), l.strayChains(), countingChains(l))
+	return slices.Concat([]chain{links, l.guestsChain(), l.servedChain(), l.advertisedChain()}, fixedChains(), l.strayChains(), l.reroutedChains(), countingChains(l))
 }
 
 // raiseFirewall makes the firewall as it should be.

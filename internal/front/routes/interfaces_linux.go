@@ -22,6 +22,7 @@ type layout struct {
 	subnets   map[string][]netip.Prefix // of each downlink
 	served    map[string]bool           // see servedChain
 	bridges   []string
+	own       []netip.Addr // the addresses of all but the device, unless they are for one link alone
 	// The ports of bridges are split into those that may lead out, and those that lead only to a guest.
 	ports      []port
 	guestPorts []string
@@ -72,6 +73,9 @@ func layoutBy(readRoutes func() (*summary, error), served map[string]bool) (l la
 		}
 		if !addr.IP.IsLinkLocalUnicast() {
 			subnets[addr.LinkIndex] = append(subnets[addr.LinkIndex], prefixOf(addr.IPNet).Masked())
+		}
+		if !addr.IP.IsLinkLocalUnicast() && !isDevices(addr.IP) {
+			l.own = append(l.own, addrOf(addr.IP))
 		}
 	}
 	isBridge := map[int]bool{}

@@ -35,6 +35,8 @@ func forGuests(c chain, match []expr.Any) chain {
 	return filter("guests_"+c.Name, nftables.ChainHookForward, nftables.ChainPolicyAccept, []rule{jump(c.Name, c.Name, match)}).at(offeredPriority - 1)
 }
 
+const straysChain = "strays"
+
 // strayChains drop a packet for the exit's private network, which falls to the default route while our rules are missing.
 func (l layout) strayChains() []chain {
 	out := chain{Chain: nftables.Chain{Name: "by_default_route"}}
@@ -51,7 +53,7 @@ func (l layout) strayChains() []chain {
 			rules = append(rules, jump(fmt.Sprint("by ", way.link, " and ", gateway), out.Name, leavesBy(way.link), hasNextHop(gateway)))
 		}
 	}
-	strays := chain{nftables.Chain{Name: "strays"}, rules}
+	strays := chain{nftables.Chain{Name: straysChain}, rules}
 	return []chain{out, strays, forOwn(strays, nil), forGuests(strays, nil)}
 }
 
