@@ -68,6 +68,7 @@ func TestAResetIsNotLoweredWhileAnExitIsDown(t *testing.T) {
 	d.run("node add --role exit --name e2 --addr ~2:17000")
 	d.startExit("e2")
 	d.run("user add --name ada --quota 2MB")
+	d.run("user reset --name ada") // which waits until they vouch for her count
 	a := testkit.Must(authority.Open("net"))
 	testkit.Check(t, a.ResetUse(testkit.Must(a.FindUsers("ada"))[0], 5e6, nil)) // which these two exits have lost
 	testkit.Check(t, a.Close())

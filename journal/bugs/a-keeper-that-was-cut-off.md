@@ -26,5 +26,5 @@ The service asks each exit for 1,024 sums, every 2 s at most. Calls between exit
 **Tests.** `TestAKeeperThatWasCutOffVouchesForNoOldCount` and `TestKeepersThatComeBackTogetherVouchForNoOldCount` were seen to fail without the fix. `TestAnExitThatHasHeardNobodyTakesRenewalsButGivesNoCount` has real processes.
 
 A tester of the fix, a model, found that two keepers which are wiped or new still take the network to be new while the third is down (`two-wiped-keepers-undo-reset`, `new-exits-make-stale-keeper-vouch`).
-To refuse then would stop the shop of a new network with one exit yet to start, so that stays, and `TestTwoWipedKeepersVouchForNothingWhileTheThirdIsDown` is expected to fail.
+To refuse then would stop the shop of a new network with one exit yet to start, so that stayed until [the relays told the two apart](keepers-that-took-the-network-for-new.md).
 But while an exit is down, a reset now refuses a total below the last reset's, and so undoes none. `TestAResetIsNotLoweredWhileAnExitIsDown` was seen to fail before that.

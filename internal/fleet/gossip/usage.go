@@ -53,6 +53,16 @@ func (f usageFleet) Seized() (ids []fleet.NodeID) {
 	return ids
 }
 
+// Ready can be called while the member is still being made.
+func (f usageFleet) Ready() bool { return f.directory != nil && f.Member.Ready() }
+
+// MayHaveRun goes by what the relays carry, which outlives the exits' disks.
+func (f usageFleet) MayHaveRun(id fleet.NodeID) bool {
+	_, informed := f.backups.Latest(id)
+	r := f.ledger.Node(id)
+	return !informed || slices.Contains(f.backups.Started(), id) || r != nil && r.Exit != nil && f.met.has(r.Exit)
+}
+
 // CutOff is true while this exit reaches no majority of the exits, and most of the relays that it has heard are silent.
 // If only exits are silent they are taken to be down, since relays would bridge a cut.
 func (f usageFleet) CutOff() bool {

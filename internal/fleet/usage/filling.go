@@ -13,7 +13,8 @@ import (
 // An exit that has just started, or has just become a shard's keeper, may lack any of its sheets. Its sums
 // then prove only that so much was used. It vouches for them once the other exits have given it what they had.
 // If the shard's other keepers are all down, its own disk will do, provided that it had been given all before
-// and has not been away since. Keepers that have all been away need every other keeper, since any may have served meanwhile.
+// and has not been away since. Keepers that are all new, wiped or back from an absence need the other exits that have
+// ever run, since any of those may have served meanwhile.
 
 // longestAbsence allows for a restart. An exit that was stopped, paused or cut off for longer must be given all again.
 const longestAbsence = 8 * time.Second
@@ -70,11 +71,9 @@ func (k *Keeper) vouches(s sheet.Shard) bool {
 func (k *Keeper) isFilled(s sheet.Shard) bool {
 	v, h := k.view.Load(), &k.holdings[s]
 	if !v.keeps(k.self, s) {
-		h.filled.Store(false)
-		h.wasFilled.Store(false)
-		h.lapsed.Store(false)
+		h.lapse()
 		return false
-	} else if h.filled.Load() {
+	} else if h.filled.Load() || len(v.peers) == 0 { // one with an empty disk may have yet to hear of the others
 		return true
 	}
 	for _, p := range v.peers {
@@ -85,33 +84,33 @@ func (k *Keeper) isFilled(s sheet.Shard) bool {
 	if !h.wasFilled.Load() && !k.enoughHaveGiven(v, s) {
 		return false
 	}
-	h.filled.Store(len(v.peers) > 0) // one with an empty disk may have yet to hear of the others
+	h.filled.Store(true)
 	h.wasFilled.Store(true)
 	h.lapsed.Store(false)
 	return true
 }
 
-// enoughHaveGiven reports whether the other keepers that have given all they had of a shard can have lacked nothing.
-// If none has ever been filled, the network is taken to be new.
+// enoughHaveGiven reports whether the exits that have given all they had of a shard can have lacked nothing.
 func (k *Keeper) enoughHaveGiven(v *view, s sheet.Shard) bool {
-	some, all, lapsed := false, true, k.holdings[s].lapsed.Load()
-	for _, id := range v.keepers(s) {
-		switch p := v.peers[id]; {
-		case p == nil:
-		case p.owes(v):
-			all = false
-		default:
-			doubts := p.doubts.Load()
-			if doubts == nil || !doubts.Unfilled.has(s) { // an earlier release tells of none
-				return true
-			}
-			some, lapsed = true, lapsed || doubts.Lapsed.has(s)
+	missing, keeperMissing := false, false
+	had, stayed := k.holdings[s].lapsed.Load(), false
+	for id, p := range v.peers {
+		owes, doubts := p.owes(v), p.doubts.Load()
+		switch {
+		case owes && !slices.Contains(v.unstarted, id):
+			missing, keeperMissing = true, keeperMissing || v.keeps(id, s)
+		case owes:
+		case v.keeps(id, s) && (doubts == nil || !doubts.Unfilled.has(s)): // an earlier release tells of none
+			return true
+		case doubts != nil:
+			had, stayed = had || doubts.Lapsed.has(s), stayed || !doubts.Unfilled.hasAll()
 		}
 	}
-	return all || some && !lapsed
+	// While some exit stayed, no other served alone. So what was counted since one of these had the shard is not only at a missing exit.
+	return v.ready && (!missing || !keeperMissing && had && stayed)
 }
 
-// Doubts are the shards that an exit has not been given in full, and those of them that it had before an absence.
+// Doubts are the shards that an exit has not been given in full, and those of them that it had before an absence or a change of keepers.
 type Doubts struct {
 	Unfilled shardBits `json:"unfilled"`
 	Lapsed   shardBits `json:"lapsed"`
@@ -146,10 +145,13 @@ func (k *Keeper) wasAway(now time.Time) bool {
 // forgetFilled must follow a new epoch, in which every peer owes again.
 func (k *Keeper) forgetFilled() {
 	for s := range k.holdings {
-		h := &k.holdings[s]
-		if h.filled.Store(false); h.wasFilled.Swap(false) {
-			h.lapsed.Store(true)
-		}
+		k.holdings[s].lapse()
+	}
+}
+
+func (h *holding) lapse() {
+	if h.filled.Store(false); h.wasFilled.Swap(false) {
+		h.lapsed.Store(true)
 	}
 }
 
@@ -159,6 +161,10 @@ const filledNote = "filled"
 type shardBits [sheet.Shards / 8]byte
 
 func (b *shardBits) has(s sheet.Shard) bool { return b[s/8]>>(s%8)&1 != 0 }
+
+func (b *shardBits) hasAll() bool {
+	return !slices.ContainsFunc(b[:], func(bits byte) bool { return bits != 0xff })
+}
 
 func (b *shardBits) setIf(set bool, s sheet.Shard) {
 	if set {
@@ -170,7 +176,8 @@ func (b *shardBits) setIf(set bool, s sheet.Shard) {
 func (k *Keeper) noteFilled() {
 	var bits [2]shardBits
 	for s := range sheet.Shard(sheet.Shards) {
-		bits[0].setIf(k.isFilled(s) || k.holdings[s].wasFilled.Load(), s)
+		k.isFilled(s)
+		bits[0].setIf(k.holdings[s].wasFilled.Load(), s)
 		bits[1].setIf(k.holdings[s].lapsed.Load(), s)
 	}
 	if bits != k.filled {

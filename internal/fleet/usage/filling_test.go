@@ -2,6 +2,7 @@ package usage
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -216,7 +217,6 @@ func TestAWipedKeeperThatKnewOfNoOtherExitAtFirstIsFilledAnew(t *testing.T) {
 }
 
 func TestTwoWipedKeepersVouchForNothingWhileTheThirdIsDown(t *testing.T) {
-	testkit.KnownIssue(t, `it vouches for 0 bytes`, "two keepers that are new or have lost their disks take the network to be new while the third is down")
 	withFleet(t, 3, func(r *rig) {
 		r.exit(3).Count(ada.ID, 1000, 0)
 		settle()
@@ -230,4 +230,137 @@ func TestTwoWipedKeepersVouchForNothingWhileTheThirdIsDown(t *testing.T) {
 			r.Errorf("it vouches for %d bytes", sum.Total)
 		}
 	})
+}
+
+// manyAccounts are in nearly every arrangement of a few keepers.
+const manyAccounts = 300
+
+func (e *exit) countForMany(bytes uint64) {
+	for id := range fleet.AccountID(manyAccounts) {
+		e.Count(1+id, bytes, 0)
+	}
+}
+
+// vouchedOfMany returns for how many of those accounts some exit vouches, which must be for so many bytes.
+func (r *rig) vouchedOfMany(bytes uint64) int {
+	r.Helper()
+	settle()
+	vouched := map[fleet.AccountID]bool{}
+	for _, e := range r.all() {
+		for id := range fleet.AccountID(manyAccounts) {
+			if sum, whole := e.SumOf(1 + id); whole && sum.Total != bytes {
+				r.Fatalf("exit %d vouches for %d bytes, want %d", e.self, sum.Total, bytes)
+			} else if whole {
+				vouched[id] = true
+			}
+		}
+	}
+	return len(vouched)
+}
+
+func (r *rig) expectAllVouched(bytes uint64, when string) {
+	r.Helper()
+	if n := r.vouchedOfMany(bytes); n != manyAccounts {
+		r.Errorf("%s, %d accounts of %d are vouched for", when, n, manyAccounts)
+	}
+}
+
+func TestNoKeeperVouchesWhileTheExitThatServedAloneIsDown(t *testing.T) {
+	for _, c := range []struct{ exits, added int }{{1, 3}, {2, 2}, {5, 0}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			withFleet(t, c.exits, func(r *rig) {
+				settle()
+				alone, others := r.exit(1), r.all()[1:]
+				for _, e := range others {
+					e.crash()
+				}
+				alone.countForMany(1000)
+				settle()
+				alone.crash()
+				for _, e := range others {
+					r.start(e.self, e.dir)
+				}
+				for range c.added {
+					r.start(r.add(), "")
+				}
+				r.vouchedOfMany(1000)
+				r.start(1, alone.dir)
+				r.expectAllVouched(1000, "once it is back")
+			})
+		})
+	}
+}
+
+func TestWipedKeepersWaitToHearOfTheOtherExits(t *testing.T) {
+	for known := 1; known <= 2; known++ {
+		t.Run(fmt.Sprint("their files name ", known), func(t *testing.T) {
+			withFleet(t, 3, func(r *rig) {
+				r.exit(3).countForMany(1000)
+				settle()
+				for _, e := range r.all() {
+					e.crash()
+				}
+				r.locked(func() { r.exits, r.behind = r.exits[:known], true })
+				for id := range fleet.NodeID(known) {
+					r.start(1+id, "")
+				}
+				settle()
+				r.locked(func() { r.exits, r.behind = r.exits[:3], false })
+				r.vouchedOfMany(1000)
+			})
+		})
+	}
+}
+
+func TestAnExitThatHasNeverStartedHoldsUpNoCount(t *testing.T) {
+	withFleet(t, 0, func(r *rig) {
+		r.add()
+		for range 3 {
+			r.start(r.add(), "")
+		}
+		r.exit(2).countForMany(1000)
+		r.expectAllVouched(1000, "in a new network")
+		exits := r.all()
+		for _, e := range exits {
+			e.crash()
+		}
+		settle()
+		for _, e := range exits {
+			r.start(e.self, e.dir)
+		}
+		r.expectAllVouched(1000, "after all have been away")
+	})
+}
+
+func TestADeadExitHoldsUpOnlyTheCountsThatItKeeps(t *testing.T) {
+	for _, change := range []string{"are added", "have been away"} {
+		t.Run("the keepers "+change, func(t *testing.T) {
+			withFleet(t, 6, func(r *rig) {
+				r.exit(1).Count(ada.ID, 1000, 0)
+				settle()
+				keepers, others := r.keepersOf(ada.ID)
+				if change == "are added" {
+					r.exit(keepers[0]).crash()
+					for ; slices.Min(keepers) <= 6; keepers, _ = r.keepersOf(ada.ID) {
+						r.start(r.add(), "")
+					}
+				} else {
+					r.exit(others[0]).crash()
+					var dirs []string
+					for _, id := range keepers {
+						dirs = append(dirs, r.exit(id).dir)
+						r.exit(id).crash()
+					}
+					settle()
+					for i, id := range keepers {
+						r.start(id, dirs[i])
+					}
+				}
+				settle()
+				if sum, whole := r.exit(keepers[0]).SumOf(ada.ID); !whole || sum.Total != 1000 {
+					r.Errorf("it has %d bytes, and vouches: %v", sum.Total, whole)
+				}
+			})
+		})
+	}
 }

@@ -48,6 +48,10 @@ type Fleet interface {
 	// Seized returns the retired exits whose counts are void.
 	Seized() []fleet.NodeID
 	Revoked(fleet.AccountID) bool
+	// Ready reports whether this exit has caught up with the records.
+	Ready() bool
+	// MayHaveRun is false of an exit that is known never to have started.
+	MayHaveRun(fleet.NodeID) bool
 	// CutOff reports whether this exit hears so little of the fleet that the rest may be serving without it.
 	CutOff() bool
 	// Call has another exit's Keeper Serve a request.

@@ -35,6 +35,8 @@ type rig struct {
 	mu            sync.Mutex
 	exits, seized []fleet.NodeID
 	running       map[fleet.NodeID]*exit
+	started       []fleet.NodeID // as the relays know
+	behind        bool           // no exit has caught up with the records
 	cut           map[fleet.NodeID]bool
 	keepsRelays   bool                           // an exit that is cut off has half of them on its side
 	skew          map[fleet.NodeID]time.Duration // of each one's clock from its start
@@ -145,7 +147,7 @@ func (e *exit) run() *exit {
 		e.gone = true
 		e.calls.Unlock()
 	}
-	e.rig.locked(func() { e.rig.running[e.self] = e })
+	e.rig.locked(func() { e.rig.running[e.self], e.rig.started = e, append(e.rig.started, e.self) })
 	return e
 }
 
@@ -202,6 +204,16 @@ func (w wire) Exits() (ids []fleet.NodeID) {
 func (w wire) Seized() (ids []fleet.NodeID) {
 	w.rig.locked(func() { ids = slices.Clone(w.rig.seized) })
 	return ids
+}
+
+func (w wire) Ready() (ready bool) {
+	w.rig.locked(func() { ready = !w.rig.behind })
+	return ready
+}
+
+func (w wire) MayHaveRun(id fleet.NodeID) (ran bool) {
+	w.rig.locked(func() { ran = slices.Contains(w.rig.started, id) })
+	return ran
 }
 
 func (w wire) CutOff() (cut bool) {

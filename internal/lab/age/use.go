@@ -39,6 +39,8 @@ type asSeenBy struct {
 }
 
 func (k *keepers) Exits() []fleet.NodeID        { return k.ids }
+func (k *keepers) Ready() bool                  { return true }
+func (k *keepers) MayHaveRun(fleet.NodeID) bool { return true }
 func (k *keepers) CutOff() bool                 { return false }
 func (k *keepers) Seized() []fleet.NodeID       { return nil }
 func (k *keepers) Revoked(fleet.AccountID) bool { return false }
