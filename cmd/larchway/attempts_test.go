@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -29,7 +30,6 @@ func TestAnExtensionThatFailedCanBeRepeated(t *testing.T) {
 }
 
 func TestOneAccountsNewExpiryHasNoOtherExtendedTwice(t *testing.T) {
-	testkit.KnownIssue(t, "ada was extended twice", "a repeat is known by all of its accounts at once")
 	d := newDeskWithItsExitDown(t)
 	d.run("user add --name bob --expires 2090-01-01")
 	d.write("paid", "ada\nbob\n")
@@ -41,7 +41,32 @@ func TestOneAccountsNewExpiryHasNoOtherExtendedTwice(t *testing.T) {
 		t.Error("ada was extended twice")
 	} else {
 		d.contains("ada's expiry", list, "2090-01-31")
+		d.contains("bob's expiry", list, "2091-01-31")
 	}
+}
+
+func TestARepeatThatFailsTooExtendsNoAccountTwice(t *testing.T) {
+	d := newDeskWithItsExitDown(t)
+	d.run("user add --name bob --expires 2090-01-01")
+	const extension = "user set --name ada --name bob --extend 30d"
+	d.refuses(extension, "no exit has been told")
+	d.run("user set --name bob --expires 2091-01-01 --offline")
+	d.refuses(extension, "no exit has been told")
+	d.startExit("e1")
+	d.run(extension)
+	d.contains("ada's expiry", d.run("user list"), "2090-01-31")
+	d.contains("bob's expiry", d.run("user list"), "2091-01-31")
+}
+
+func TestAnExtensionThatFailedWithAnEarlierReleaseCanBeRepeated(t *testing.T) {
+	d := newDeskWithItsExitDown(t)
+	a, at := testkit.Must(authority.Open("net")), new(authority.Attempts)
+	users := testkit.Must(a.FindUsers("ada"))
+	testkit.Must(a.Once(at, fmt.Sprintf("extend 30d[%v %d]", users[0].ID, users[0].ExpirySet), func() error { return extend(a, users, "30d") }))
+	_ = at.End(errors.New("no exit answers"))
+	a.Close()
+	d.run("user set --name ada --extend 30d --offline")
+	d.contains("after the repeat", d.run("user list"), "2090-01-31")
 }
 
 func TestWhatComesBetweenAnExtensionThatFailedAndTheNext(t *testing.T) {

@@ -12,16 +12,37 @@ import (
 	"larchway.example/larchway/internal/base/testkit"
 )
 
-func TestACommandThatIsKilledAtAnyWriteCanBeRepeated(t *testing.T) {
-	const variable = "LARCHWAY_TEST_KILLED_COMMAND"
-	if line := os.Getenv(variable); line != "" {
+const killedCommand = "LARCHWAY_TEST_KILLED_COMMAND"
+
+// isToBeKilled reports whether this is the process that killedAt has started, in which it runs the command.
+func isToBeKilled(t *testing.T) bool {
+	if line := os.Getenv(killedCommand); line != "" {
 		runtime.LockOSThread() // strace counts each thread's calls apart
 		testkit.Check(t, (&desk{T: t, ctx: t.Context()}).execute(line, io.Discard, io.Discard))
-		return
+		return true
 	}
 	testkit.Long(t)
 	if err := exec.Command("strace", "-o", os.DevNull, "true").Run(); err != nil {
 		t.Skipf("needs strace: %v", err)
+	}
+	return false
+}
+
+// killedAt runs a command in another process, and reports whether that made the nth of some system calls, which kills it.
+func killedAt(t *testing.T, line, calls string, nth int) bool {
+	first := exec.Command("strace", "-f", "-o", os.DevNull, "-e", fmt.Sprintf("inject=%s:signal=KILL:when=%d", calls, nth),
+		testkit.Must(os.Executable()), "-test.run=^"+t.Name()+"$")
+	first.Env = append(os.Environ(), killedCommand+"="+line)
+	out, err := first.CombinedOutput()
+	if err != nil && first.ProcessState.Exited() {
+		t.Fatalf("%s: %v\n%s", line, err, out)
+	}
+	return err != nil
+}
+
+func TestACommandThatIsKilledAtAnyWriteCanBeRepeated(t *testing.T) {
+	if isToBeKilled(t) {
+		return
 	}
 	d := newDesk(t)
 	d.run("node add --role exit --name e1 --addr 192.0.2.1:7000 --offline")
@@ -40,13 +61,7 @@ func TestACommandThatIsKilledAtAnyWriteCanBeRepeated(t *testing.T) {
 			for nth, killed := 1, true; killed; nth++ {
 				restore()
 				testkit.Check(t, os.RemoveAll("r1.toml"))
-				first := exec.Command("strace", "-f", "-o", os.DevNull, "-e", fmt.Sprintf("inject=%s:signal=KILL:when=%d", calls, nth),
-					testkit.Must(os.Executable()), "-test.run=^"+t.Name()+"$")
-				first.Env = append(os.Environ(), variable+"="+line)
-				out, err := first.CombinedOutput()
-				if killed = err != nil; killed && first.ProcessState.Exited() {
-					t.Fatalf("%s: %v\n%s", line, err, out)
-				}
+				killed = killedAt(t, line, calls, nth)
 				when := fmt.Sprintf("%s, after a kill at call %d of %s", line, nth, calls)
 				if _, err := d.try(line); err != nil && (c.refusal == "" || !strings.Contains(err.Error(), c.refusal)) {
 					t.Errorf("%s: %v", when, err)
@@ -54,5 +69,20 @@ func TestACommandThatIsKilledAtAnyWriteCanBeRepeated(t *testing.T) {
 				equal(t, when, strings.Count(d.run(c.check), c.want), 1)
 			}
 		}
+	}
+}
+
+func TestAnExtensionThatIsKilledInItsLastInstantCanBeRepeated(t *testing.T) {
+	if isToBeKilled(t) {
+		return
+	}
+	testkit.KnownIssue(t, "it was extended twice", "a command that is killed after its last write leaves the folder as one that has succeeded does")
+	d := newDeskWithItsExitDown(t)
+	const line = "user set --name ada --extend 30d --offline"
+	if !killedAt(t, line, "exit_group", 1) {
+		t.Fatal("the command was not killed")
+	}
+	if d.run(line); !strings.Contains(d.run("user list"), "2090-01-31") {
+		t.Error("it was extended twice")
 	}
 }

@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -42,16 +41,16 @@ func (c accountCommand) changing(ask errand, change func(*authority.Authority, [
 	})
 }
 
-// extendOnce is extend, unless it repeats one that did not succeed and no expiry has been set outright since.
+// extendOnce is extend, unless it repeats one that did not succeed.
 func extendOnce(cmd *cobra.Command, a *authority.Authority, at *authority.Attempts, users []authority.User, period string) error {
-	accounts := make([]string, len(users))
-	for i, u := range users {
-		accounts[i] = fmt.Sprint(u.ID, u.ExpirySet)
-	}
-	slices.Sort(accounts)
-	isRepeat, err := a.Once(at, fmt.Sprint("extend ", period, accounts), func() error { return extend(a, users, period) })
-	if isRepeat {
-		fmt.Fprintln(cmd.ErrOrStderr(), "An earlier command made this extension and did not finish. This one finishes it, and adds no more time.")
+	extended, err := a.ExtendOnce(at, period, users, func(users []authority.User) error { return extend(a, users, period) })
+	const finishes = "An earlier command made this extension and did not finish. This one finishes it, and"
+	switch {
+	case err != nil || extended == len(users):
+	case extended == 0:
+		fmt.Fprintln(cmd.ErrOrStderr(), finishes, "adds no more time.")
+	default:
+		fmt.Fprintf(cmd.ErrOrStderr(), "%s adds time only to the %d account(s) whose expiry has been set since.\n", finishes, extended)
 	}
 	return err
 }

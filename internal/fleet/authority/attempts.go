@@ -63,15 +63,8 @@ func prefixOf(purpose string) string {
 
 // Once makes a change, unless a command that did not succeed has made one with the same purpose. Either way, at gets it.
 func (a *Authority) Once(at *Attempts, purpose string, change func() error) (isRepeat bool, _ error) {
-	err := a.Batch(func() error {
-		left, err := a.abandoned(a.batch, prefixOf(purpose))
-		if isRepeat = len(left) > 0; isRepeat {
-			at.locks = append(at.locks, left[0])
-			for _, other := range left[1:] {
-				other.Close()
-			}
-		}
-		if err != nil || isRepeat {
+	err := a.Batch(func() (err error) {
+		if isRepeat, err = a.takeOverOne(at, purpose); err != nil || isRepeat {
 			return err
 		} else if err := change(); err != nil {
 			return err
@@ -81,6 +74,49 @@ func (a *Authority) Once(at *Attempts, purpose string, change func() error) (isR
 	return isRepeat, err
 }
 
+// ExtendOnce is Once for an extension of some accounts. A repeat extends again those
+// whose expiry has been set outright since, which undid their part. It returns how many it has extended.
+func (a *Authority) ExtendOnce(at *Attempts, period string, users []User, extend func([]User) error) (extended int, _ error) {
+	var ids, former []string
+	var lastSet uint64
+	for _, u := range users {
+		ids, former, lastSet = append(ids, fmt.Sprint(u.ID)), append(former, fmt.Sprint(u.ID, u.ExpirySet)), max(lastSet, u.ExpirySet)
+	}
+	slices.Sort(ids)
+	slices.Sort(former)
+	err := a.Batch(func() error {
+		if isRepeat, err := a.takeOverOne(at, fmt.Sprint("extend ", period, former)); err != nil || isRepeat { // as an earlier release named it
+			return err
+		}
+		isRepeat, err := a.Once(at, fmt.Sprint("extend ", period, ids), func() error { return extend(users) })
+		if err != nil {
+			return err
+		}
+		name, noted := filepath.Base(at.locks[len(at.locks)-1].Path()), notedAttempts(a.batch)
+		if isRepeat {
+			if users = slices.DeleteFunc(slices.Clone(users), func(u User) bool { return u.ExpirySet <= noted[name] }); len(users) == 0 {
+				return nil
+			}
+			err = extend(users)
+		}
+		extended = len(users)
+		a.noteAttempt(name, lastSet) // which a clock that is ahead may have stamped
+		return err
+	})
+	return extended, err
+}
+
+func (a *Authority) takeOverOne(at *Attempts, purpose string) (found bool, _ error) {
+	left, err := a.abandoned(a.batch, prefixOf(purpose))
+	if found = len(left) > 0; found {
+		at.locks = append(at.locks, left[0])
+		for _, other := range left[1:] {
+			other.Close()
+		}
+	}
+	return found, err
+}
+
 func (a *Authority) beginAttempt(at *Attempts, name string) error {
 	lock := flock.New(filepath.Join(a.dir, name))
 	if err := lock.Lock(); err != nil {
@@ -88,12 +124,17 @@ func (a *Authority) beginAttempt(at *Attempts, name string) error {
 	}
 	at.locks = append(at.locks, lock)
 	a.HandBack(lock.Path())
+	a.noteAttempt(name, 0)
+	return statefile.SyncDir(a.dir)
+}
+
+// noteAttempt stamps it with the present time, or with least if that is later.
+func (a *Authority) noteAttempt(name string, least uint64) {
 	noted := notedAttempts(a.batch)
 	maps.DeleteFunc(noted, func(name string, _ uint64) bool { return isGone(filepath.Join(a.dir, name)) })
-	noted[name] = stampAfter(nil, 0)
+	noted[name] = max(stampAfter(nil, 0), least)
 	text, _ := json.Marshal(noted) // it has nothing that could fail
 	a.batch.SetNote(attemptsNote, text)
-	return statefile.SyncDir(a.dir)
 }
 
 // Unfinished reports whether a change with a purpose waits for its repeat.

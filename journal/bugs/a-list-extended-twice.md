@@ -1,0 +1,16 @@
+# One account's new expiry had the rest of a list extended twice
+
+**Found by** a tester of [an earlier fix](a-repeated-extension-counts-twice.md), a model: `extension-of-a-list-repeats-for-the-rest`.
+
+**How it showed.** `user set --names-file F --extend 10d` reached no exit. One account of the list was then given an expiry, and the repeat gave all the others 20 days.
+
+**Cause.** A repeat was known by its accounts and by when each one's expiry had last been set, so one setting made the whole command a new one.
+
+**Fix.** A repeat is known by its accounts and period alone. It extends only those whose expiry was set after the attempt, and notes the attempt anew, so that a further repeat adds nothing.
+An attempt that the last release left unfinished is still recognised.
+
+**Cost.** None that we know of.
+
+**Tests.** `TestOneAccountsNewExpiryHasNoOtherExtendedTwice` and `TestARepeatThatFailsTooExtendsNoAccountTwice` were seen to fail without the fix.
+
+A kill after the command's last write leaves the folder exactly as a success does, so no repeat can be told from a second payment there. `TestAnExtensionThatIsKilledInItsLastInstantCanBeRepeated` is expected to fail.
