@@ -20,8 +20,11 @@ var (
 		`^(users?|accounts?|logins?|handles?|members?|e-?mails?|e-?mail[ _]address|phones?|phone[ _]number)$`)
 	// A column with a heading of detailPattern holds the names only if none has one of
 	// rivalPattern, which includes those in other scripts.
-	detailPattern    = regexp.MustCompile(`(?i)ids?$|mail|phone`)
-	rivalPattern     = regexp.MustCompile(`(?i)name|^(customers?|clients?|subscribers?|telegram|nick)$|[^\p{Latin}\PL]`)
+	detailPattern = regexp.MustCompile(`(?i)ids?$|mail|phone`)
+	rivalPattern  = regexp.MustCompile(`(?i)name|^(customers?|clients?|subscribers?|telegram|nick)$|[^\p{Latin}\PL]`)
+	// Under a heading that is not of otherPattern, a column whose cells are of namePattern and mostly differ is a rival too.
+	otherPattern     = regexp.MustCompile(`(?i)^(plans?|tariffs?|pools?|teams?|groups?|departments?|roles?|status|country|city|notes?|comments?)$`)
+	namePattern      = regexp.MustCompile(`^[\pL@]`)
 	rowNumberPattern = regexp.MustCompile(`^\d{1,3}$`)
 
 	firstRowPattern = regexp.MustCompile(`(?m)^[ \t]*("[^"]*"|[^#\s])("[^"]*"|.)*`)
@@ -61,6 +64,8 @@ func ReadNames(r io.Reader) (names []string, heading string, err error) {
 	}
 	if len(list.names) == 0 {
 		return nil, "", errors.New("it holds no names")
+	} else if rival, found := list.rival(); found {
+		return nil, "", errRivals([]string{list.heading, rival})
 	}
 	return list.names, list.heading, nil
 }
@@ -75,12 +80,17 @@ func separatorOf(text string) (rune, error) {
 	return append(found, ',')[0], nil
 }
 
+const sampleRows = 100
+
 type nameList struct {
 	names   []string
 	heading string
 	column  int  // of the heading
 	width   int  // of the heading's row
 	alone   bool // no other column has a heading
+	// headings and sample, which has the first rows, are kept if the heading is of detailPattern.
+	headings []string
+	sample   [][]string
 }
 
 func isFilled(cell string) bool {
@@ -112,7 +122,9 @@ func (l *nameList) add(cells []string) error {
 	case len(l.names) == 0 && len(filled) > 1 && detailPattern.MatchString(l.heading) && rowNumberPattern.MatchString(cells[l.column]):
 		return fmt.Errorf(`the column %q seems to number the rows: head the right one "name"`, l.heading)
 	default:
-		name = cells[l.column]
+		if name = cells[l.column]; l.headings != nil && len(l.sample) < sampleRows {
+			l.sample = append(l.sample, cells)
+		}
 	}
 	if headingPattern.MatchString(name) {
 		return fmt.Errorf("%q looks like a heading: remove the lines above it, or if it is an account give it with --name", name)
@@ -136,11 +148,32 @@ func (l *nameList) head(cells, filled []string) error {
 	if exact := slices.DeleteFunc(slices.Clone(likely), func(cell string) bool { return !isName(cell) }); len(exact) > 0 {
 		likely = exact
 	} else if len(likely) == 1 && detailPattern.MatchString(likely[0]) {
+		l.headings = cells
 		likely = append(likely, slices.DeleteFunc(filled, func(cell string) bool { return !rivalPattern.MatchString(cell) })...)
 	}
 	if len(likely) > 1 {
-		return fmt.Errorf(`the columns %q could each hold the names: head only the right one "name"`, likely)
+		return errRivals(likely)
 	}
 	l.heading, l.column, l.width = likely[0], slices.Index(cells, likely[0]), len(cells)
 	return nil
+}
+
+// rival returns the heading of another column that looks like one of names.
+func (l *nameList) rival() (heading string, found bool) {
+	for column, heading := range l.headings {
+		names := map[string]bool{}
+		for _, cells := range l.sample {
+			if column < len(cells) && namePattern.MatchString(cells[column]) && checkUserName(cells[column]) == nil {
+				names[cells[column]] = true
+			}
+		}
+		if column != l.column && !otherPattern.MatchString(heading) && 2*len(names) > len(l.sample) {
+			return heading, true
+		}
+	}
+	return "", false
+}
+
+func errRivals(headings []string) error {
+	return fmt.Errorf(`the columns %q could each hold the names: head only the right one "name"`, headings)
 }

@@ -94,8 +94,17 @@ func TestAnotherColumnIsNotTakenForTheNames(t *testing.T) {
 }
 
 func TestAddressesAreNotTakenForNamesUnderAnUnknownHeading(t *testing.T) {
-	testkit.KnownIssue(t, "the names are", "an unknown heading may be that of the names, or of anything else")
-	if names, _, _ := ReadNames(strings.NewReader("Kunde,Email\nada,a@b.c\n")); slices.Contains(names, "a@b.c") {
-		t.Errorf("the names are %q", names)
+	for _, text := range []string{"Kunde,Email\nada,a@b.c\n", "Phone;Cliente;Tarifa\n+15555550100;Ada Ray;oro\n+15555550101;Bob;oro\n", ",Email\nada,a@b.c\n"} {
+		if names, _, err := ReadNames(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), `"name"`) {
+			t.Errorf("%q gives %q, %v", text, names, err)
+		}
+	}
+	for _, text := range []string{
+		"Tarif,Email\ngold,a@b.c\ngold,d@e.f\n", "email,plan\na@b.c,gold\nd@e.f,free\n", "Email,Bis,Menge\na@b.c,2030-01-01,5GB\nd@e.f,2031-01-01,9GB\n",
+		"email,link\na@b.c,larchway://AAAA\nd@e.f,larchway://BBBB\n", "email,Bemerkung\na@b.c,neu\nd@e.f\n",
+	} {
+		if names, _, err := ReadNames(strings.NewReader(text)); !slices.Equal(names, []string{"a@b.c", "d@e.f"}) {
+			t.Errorf("%q gives %q, %v", text, names, err)
+		}
 	}
 }
