@@ -35,26 +35,27 @@ type presence struct {
 func (p *presence) online(now Time) bool  { return !p.silent && now < p.heard+sightingLife }
 func (p *presence) missing(now Time) bool { return p.silent && now < p.heard+missingFor }
 
-// setAccounts takes all that are in service. Those of the very first call are no newcomers.
+// setAccounts takes all that are not revoked. Those of the very first call are no newcomers.
 // It leaves alone any that was enrolled while they were being read, when there were so many.
 func (c *core) setAccounts(now Time, accounts []fleet.Account, enrolled int) {
-	class, inService := cells.Newcomer, make([]bool, len(c.IDs))
+	class, inService, expired := cells.Newcomer, make([]bool, len(c.IDs)), make([]bool, len(c.IDs))
 	if len(c.IDs) == 0 {
 		class = cells.Senior
 	}
 	for _, account := range accounts {
+		isExpired := account.Expired(time.Unix(0, int64(now)))
 		if a, known := c.numbers[account.ID]; known {
 			c.unsaved = c.unsaved || c.accounts[a].Link != account.Link
-			c.accounts[a], inService[a] = account, true
-			continue
+			c.accounts[a], inService[a], expired[a] = account, !isExpired, isExpired
+		} else if !isExpired {
+			c.enrol(account, class)
 		}
-		c.enrol(account, class)
 	}
 	for a, in := range inService[:enrolled] {
 		switch {
 		case c.table.State().Accounts[a].Out != in:
 			continue
-		case in || c.accounts[a].Expired(time.Unix(0, int64(now))):
+		case in || expired[a]:
 			c.table.SetOut(cells.Account(a), !in)
 		default:
 			c.table.Revoke(cells.Account(a))

@@ -33,7 +33,7 @@ const (
 type Source interface {
 	// Version changes with the accounts. It is zero until they are known.
 	Version() entry.ID
-	// Accounts returns those in service.
+	// Accounts returns those that are not revoked, oldest first.
 	Accounts() ([]fleet.Account, error)
 	AccountKey(fleet.Account) *fleet.AccountKey
 	Nodes() []*fleet.Record
@@ -142,8 +142,8 @@ func (d *Distributor) Run(ctx context.Context) {
 }
 
 func (d *Distributor) readAccounts() {
-	version := d.config.Source.Version()
-	if version == (entry.ID{}) || version == d.version && (d.expiry.IsZero() || time.Now().Before(d.expiry)) {
+	version, began := d.config.Source.Version(), time.Now()
+	if version == (entry.ID{}) || version == d.version && (d.expiry.IsZero() || began.Before(d.expiry)) {
 		return
 	}
 	var enrolled int
@@ -155,7 +155,7 @@ func (d *Distributor) readAccounts() {
 	}
 	d.expiry = time.Time{}
 	for _, a := range accounts {
-		if d.expiry.IsZero() || a.Expired(d.expiry) {
+		if !a.Expired(began) && (d.expiry.IsZero() || a.Expired(d.expiry)) {
 			d.expiry = a.Expires
 		}
 	}

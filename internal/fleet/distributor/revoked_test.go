@@ -66,7 +66,17 @@ func TestARevokedAccountsAddressIsBetterThanNone(t *testing.T) {
 }
 
 func TestAnExpiryCostsNoAddress(t *testing.T) {
-	if old, next := replaceAccount(t, func(w *world) { w.core.accounts[0].Expires = time.Unix(0, int64(w.now)) }); old.Addr != next.Addr {
-		t.Errorf("%v was opened in place of %v", next.Addr, old.Addr)
+	for _, stopped := range []bool{false, true} {
+		old, next := replaceAccount(t, func(w *world) {
+			w.expired = []fleet.Account{{ID: w.users[0].id, Expires: time.Unix(0, int64(w.now))}}
+			if stopped {
+				w.core = newCore(w.core.config, w.core.snapshot(), rand.NewPCG(1, 1))
+			} else {
+				w.core.accounts[0] = w.expired[0]
+			}
+		})
+		if old.Addr != next.Addr {
+			t.Errorf("%v was opened in place of %v; the service was stopped: %v", next.Addr, old.Addr, stopped)
+		}
 	}
 }

@@ -28,9 +28,12 @@ func (s serviceSource) Version() (version entry.ID) {
 }
 
 func (s serviceSource) Accounts() (accounts []fleet.Account, err error) {
-	users, err := s.UsersInService()
-	for _, u := range users {
-		accounts = append(accounts, u.Account)
+	for u, err := range s.Users() {
+		if err != nil {
+			return nil, err
+		} else if !u.Revoked {
+			accounts = append(accounts, u.Account)
+		}
 	}
-	return accounts, err
+	return accounts, nil
 }

@@ -21,12 +21,13 @@ const tick = 4 * time.Second
 // A world is a core, with models of relays, clients and a censor, on a virtual clock. They exchange real sealed messages.
 type world struct {
 	Source
-	t      *testing.T
-	core   *core
-	now    Time
-	relays []*modelRelay
-	users  []*user
-	opened int
+	t       *testing.T
+	core    *core
+	now     Time
+	relays  []*modelRelay
+	users   []*user
+	opened  int
+	expired []fleet.Account
 
 	blocked, freezing func(netip.AddrPort) bool
 	ownBlocked        bool // the relays' own addresses
@@ -96,7 +97,7 @@ func newWorldOf(t *testing.T, seed uint64, size size) *world {
 }
 
 func (w *world) introduce() {
-	var accounts []fleet.Account
+	accounts := slices.Clone(w.expired)
 	for _, u := range w.users {
 		accounts = append(accounts, fleet.Account{ID: u.id})
 	}
