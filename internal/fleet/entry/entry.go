@@ -187,7 +187,7 @@ func ClassOf(table Table, cells Cells) Class {
 	class := Others
 	for c := range cells.All() {
 		switch {
-		case table != Accounts && table != Keys && table != Denials || c.Field >= FirstSealed:
+		case table != Accounts && table != Keys && table != Admins && table != Denials || c.Field >= FirstSealed:
 		case c.Field == Revoked:
 			return Revocations
 		case c.Stamp > Issued:

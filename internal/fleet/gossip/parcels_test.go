@@ -87,6 +87,24 @@ func TestRelaysBringBackWhatEveryExitHasLost(t *testing.T) {
 	})
 }
 
+func TestRelaysBringBackTheRevocationOfAnAdmin(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	r := newRig(t)
+	exits, rl := r.startFleet(2), r.startRelay(r.add(fleet.RoleRelay))
+	testkit.Must(r.NewAdmin("bot"))
+	admin := testkit.Must(r.Accesses(entry.Admins))[0]
+	testkit.Check(t, r.RevokeAccess(entry.Admins, admin))
+	r.revokeAndStore(rl, exits[0], 7)
+	r.restartEmpty(exits)
+	r.awaitAll(exits, "they are ready", (*exit).Ready)
+	for _, e := range exits {
+		if !e.ledger.Rows(entry.Admins)[admin.ID].Has(entry.Revoked) {
+			t.Errorf("exit %d is ready without the revocation", e.node.ID)
+		}
+	}
+}
+
 func TestARelayThatStartsLateHandsOverBeforeItServes(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
