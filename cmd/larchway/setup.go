@@ -31,7 +31,7 @@ func init() { root.AddCommand(setupCommand()) }
 type setupRun struct {
 	setup.Wishes
 	net, addr, account, identity, program string
-	upgrade                               bool
+	upgrade, named                        bool
 
 	server *setup.Server
 	nodes  []setup.Node
@@ -57,7 +57,7 @@ for another server adds that to the network, and clients learn of it by themselv
 	home, _ := os.UserHomeDir()
 	f := cmd.Flags()
 	f.StringVar(&r.net, "net", filepath.Join(home, "larchway-net"), "the network's `folder`, which is made if it is missing")
-	f.StringVar(&r.account, "name", "first", "the account whose invite is printed; it is made if it is missing")
+	f.StringVar(&r.account, "name", "first", "the account whose invite is printed; it is made if it is missing, though an upgrade makes only one that you name")
 	f.StringVar(&r.addr, "addr", "", "the server's public `ip` (default: the one that ssh calls)")
 	f.Uint16Var(&r.Port, "port", 443, "a new relay's port")
 	f.BoolVar(&r.RelayOnly, "relay-only", false, "add no exits, so that no site learns this server's address")
@@ -73,6 +73,7 @@ func (r *setupRun) run(cmd *cobra.Command, args []string) (err error) {
 			err = errors.New("interrupted; run the same command again to finish")
 		}
 	}()
+	r.named = cmd.Flags().Changed("name")
 	var addr netip.Addr
 	if r.addr != "" {
 		if addr, err = parseIP(r.addr); err != nil {
@@ -100,13 +101,18 @@ func (r *setupRun) run(cmd *cobra.Command, args []string) (err error) {
 		if err := r.start(cmd, program); err != nil {
 			return err
 		}
-		if err := r.invite(cmd); err != nil {
+		invited, failure := r.invite(cmd)
+		if cmd.Context().Err() != nil {
+			return cmd.Context().Err()
+		} else if err := r.report(cmd, invited); err != nil {
 			return err
-		}
-		if err := r.report(cmd); err != nil {
+		} else if err := r.warnOfSettings(cmd); err != nil || failure == nil {
 			return err
+		} else if !r.upgrade {
+			return fmt.Errorf("the server is set up, but there is no invite: %w", failure)
 		}
-		return r.warnOfSettings(cmd)
+		fmt.Fprintf(cmd.ErrOrStderr(), "Warning: the server is upgraded, but there is no invite: %v\n", failure)
+		return nil
 	}))
 }
 
@@ -183,12 +189,24 @@ func (r *setupRun) start(cmd *cobra.Command, program []byte) error {
 	if err := r.awaitNodes(cmd); err != nil {
 		return err
 	}
+	if err := r.admitOperator(cmd); err != nil {
+		return err
+	}
 	if r.upgrade {
 		if err := r.server.Reload(r.nodes); err != nil {
 			return err
 		}
 	}
 	return changeAndPublish(cmd, askNothing, func(*cobra.Command, *authority.Authority) error { return nil })
+}
+
+func (r *setupRun) admitOperator(cmd *cobra.Command) error {
+	if found, err := r.server.FindOperator(cmd.Context(), r.nodes); err != nil || !found {
+		return err
+	} else if err := r.sign(cmd); err != nil {
+		return err
+	}
+	return r.server.Start(r.nodes)
 }
 
 // sign also tells the exits that run, whose firewalls must admit the new nodes.
@@ -215,7 +233,7 @@ func (r *setupRun) sign(cmd *cobra.Command) error {
 			return err
 		}
 		for _, n := range here {
-			if elsewhere.Runs(n.ID) {
+			if elsewhere.Runs(n.ID) && !r.server.Runs(n) {
 				return fmt.Errorf("another server runs %s at %s. Each server needs a public address of its own: give this one's with --addr", n.Name, r.server.Addr)
 			}
 		}
@@ -262,23 +280,37 @@ func (r *setupRun) awaitNodes(cmd *cobra.Command) error {
 	return cmd.Context().Err()
 }
 
-func (r *setupRun) invite(cmd *cobra.Command) error {
-	issue := userAddCommand()
+// invite passes over an account that the operator has not asked for by name, if it has ended or an upgrade would have to make it.
+func (r *setupRun) invite(cmd *cobra.Command) (invited bool, _ error) {
+	issue, hindrance := userAddCommand(), ""
 	err := inFolder(cmd, func(_ *cobra.Command, a *authority.Authority) error {
-		if users, err := a.FindUsers(r.account); err == nil && !users[0].Revoked {
-			issue = userInviteCommand()
+		users, err := a.FindUsers(r.account)
+		if err != nil {
+			setIf(r.upgrade, &hindrance, "missing")
+			return nil //nolint:nilerr // "user add" fails in turn, unless it is only missing
 		}
+		if state, _ := stateAndExpiry(users[0]); state != "active" {
+			hindrance = state
+		}
+		setIf(!users[0].Revoked, &issue, userInviteCommand())
 		return nil
 	})
 	if err != nil {
-		return err
+		return false, err
+	} else if hindrance != "" && !r.named {
+		fmt.Fprintf(cmd.ErrOrStderr(), "\nThere is no invite, since the account %q is %s. ", r.account, hindrance)
+		return false, nil
 	}
-	return r.call(cmd, issue, "--qr", "--name", r.account)
+	err = r.call(cmd, issue, "--qr", "--name", r.account)
+	return err == nil, err
 }
 
-func (r *setupRun) report(cmd *cobra.Command) error {
+func (r *setupRun) report(cmd *cobra.Command, invited bool) error {
 	w := cmd.ErrOrStderr()
-	fmt.Fprintf(w, "\nThat is the invite of the account %q. The server at %s runs:\n", r.account, r.server.Addr)
+	if invited {
+		fmt.Fprintf(w, "\nThat is the invite of the account %q. ", r.account)
+	}
+	fmt.Fprintf(w, "The server at %s runs:\n", r.server.Addr)
 	var ports []netip.AddrPort
 	for _, n := range r.nodes {
 		port := n.Addr.Port()

@@ -34,6 +34,11 @@ type Node struct {
 // HasNodes reports whether the server has any node's file.
 func (s *Server) HasNodes() bool { return s.facts["node"] != nil }
 
+// Runs reports whether a process of ours on the server has a node's port.
+func (s *Server) Runs(n *authority.Node) bool {
+	return s.facts.has("own-port", strconv.Itoa(int(n.Addr.Port())))
+}
+
 // Recover gives a folder that is older than the server's nodes what their files say, so that no others get their names and ids.
 // It keeps those files in the kit dir.
 func (s *Server) Recover(a *authority.Authority, dir string) error {
@@ -123,7 +128,7 @@ func (s *Server) Sign(a *authority.Authority, w Wishes, dir string) (nodes []Nod
 
 // operators returns the ranges from which exits are to admit the operator, or nil if they are to stay as they are.
 func (s *Server) operators(a *authority.Authority) *[]netip.Prefix {
-	from, ranges := s.facts.addrAt("connection", 0), kit.Operators(a)
+	from, ranges := s.operator, kit.Operators(a)
 	admitted := slices.ContainsFunc(ranges, func(p netip.Prefix) bool { return p.Contains(from) })
 	if admitted || !from.IsValid() || len(ranges) == 0 && len(a.ExitRecords()) > 0 {
 		return nil

@@ -28,7 +28,7 @@ echo processor $(uname -m)
 sed -n 's/^MemTotal: *\([0-9]*\).*/memory \1/p' /proc/meminfo
 ip -o addr | sed -n 's/^[0-9]*: \([^ ]*\) *inet6* \([^ /]*\).*/address \2\n\1-address \2/p'
 for far in 192.0.2.1 2001:db8::1; do ip route get $far 2>/dev/null | sed -n 's/.* src \([^ ]*\).*/source \1/p'; done
-ss -Hlntup | while read -r _ _ _ _ addr rest; do case $rest in *'"larchway"'*) ;; *) echo port "${addr##*:}" ;; esac; done
+ss -Hlntup | while read -r _ _ _ _ addr rest; do case $rest in *'"larchway"'*) echo own-port "${addr##*:}" ;; *) echo port "${addr##*:}" ;; esac; done
 [ ! -e /usr/bin/larchway ] || echo program $(sha256sum </usr/bin/larchway)
 for file in /etc/larchway/*.toml; do [ ! -e "$file" ] || echo node "$(basename "$file" .toml)"; done
 for file in /usr/lib/systemd/system/larchway-*; do echo unit "${file##*/}"; done
@@ -71,6 +71,8 @@ type Server struct {
 	facts facts
 	// indirect says that ssh goes through a proxy. This computer must then not be seen to call the server.
 	indirect bool
+	// operator is where this computer's calls come from, as the server sees them.
+	operator netip.Addr
 }
 
 // Open logs in, and changes nothing. If addr is zero, the server's public address is the one that ssh called.
@@ -98,6 +100,7 @@ func Open(ctx context.Context, t Target, addr netip.Addr) (*Server, error) {
 		s.Close()
 		return nil, err
 	}
+	s.operator = s.facts.addrAt("connection", 0)
 	return s, nil
 }
 
@@ -161,9 +164,11 @@ func (s *Server) FromOutside(ctx context.Context) context.Context {
 	return directory.WithDialer(ctx, s.Addr, nil)
 }
 
+func (s *Server) proxied() bool { return s.indirect || os.Getenv(directory.ProxyVariable) != "" }
+
 // CheckPorts calls TCP ports of the server from this computer, unless ssh or the operator's commands go through a proxy.
 func (s *Server) CheckPorts(ctx context.Context, ports []netip.AddrPort) error {
-	if s.indirect || os.Getenv(directory.ProxyVariable) != "" {
+	if s.proxied() {
 		return nil
 	}
 	results := make(chan error)

@@ -242,6 +242,49 @@ func TestAServerIsStillKnownAfterItsRelayHasMovedToItsOtherAddress(t *testing.T)
 	w.fetch()
 }
 
+func TestAFirstAccountThatHasEndedNeitherFailsARunNorReturns(t *testing.T) {
+	w := newWorld(t)
+	w.addServer(1, false)
+	w.setUp("ada@" + first)
+	net := filepath.Join(w.folder, "larchway-net")
+	accounts := func() string {
+		list, _ := w.must(bedtest.Binary(t), "user", "list", net)
+		return list
+	}
+	expectNoInvite := func(args, state string) {
+		before := accounts()
+		if link, said := w.setUp(args); link != "" || !strings.Contains(said, "is "+state) || !strings.Contains(said, "on ports") || accounts() != before {
+			t.Errorf("setup %s prints %q, makes an account, or does not say that the first is %s and what runs", args, link, state)
+		}
+	}
+	w.must(bedtest.Binary(t), "user", "set", net, "--name", "first", "--expires", "2s")
+	testkit.Eventually(t, "the expiry", func() bool { return strings.Contains(accounts(), "expired") })
+	expectNoInvite("--upgrade ada@"+first, "expired")
+	w.refuses("--name first ada@"+first, "the server is set up, but there is no invite")
+	w.must(bedtest.Binary(t), "user", "revoke", net, "--name", "first")
+	expectNoInvite("ada@"+first, "revoked")
+}
+
+func TestAnOperatorWhoLogsInOverAPrivateLinkIsAdmittedByTheExits(t *testing.T) {
+	w := newWorld(t)
+	testkit.Check(t, w.addServer(1, false).IP("addr add 10.9.0.2/24 dev eth0\n"))
+	testkit.Check(t, w.desk.IP("addr add 10.9.0.1/24 dev to1\n"))
+	_, said := w.setUp("--addr " + first + " ada@10.9.0.2")
+	control := first + ":" + regexp.MustCompile(`ports \d+ to (\d+)`).FindStringSubmatch(said)[1]
+	if own, strangers := w.reaches(site, control), w.reaches("11.22.1.1", control); !own || strangers {
+		t.Errorf("the operator reaches an exit: %v; a stranger does: %v", own, strangers)
+	}
+}
+
+func TestASecondRunPutsBackAllTheNodesFiles(t *testing.T) {
+	w := newWorld(t)
+	w.addServer(1, false)
+	w.setUp("ada@" + first)
+	w.onServer(first, "rm /etc/larchway/*.toml")
+	w.setUp("ada@" + first)
+	w.onServer(first, "cd /etc/larchway; ls e1.toml e2.toml r1.toml")
+}
+
 func TestAServerGetsNoKeysOfAnotherWithItsAddress(t *testing.T) {
 	w := newWorld(t)
 	w.addServer(1, false)
