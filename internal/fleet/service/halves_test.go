@@ -27,7 +27,7 @@ var (
 )
 
 // splitServices returns two with a database each, and an account ada. Each reaches only one of the two exits.
-func splitServices(t *testing.T) (services []*Service) {
+func splitServices(t *testing.T, exitsMeet bool) (services []*Service) {
 	dir, prefix := t.TempDir(), addresses.For(t).Prefix()
 	probe, err := net.Listen("tcp", prefix+"1:0")
 	if err != nil {
@@ -46,48 +46,65 @@ func splitServices(t *testing.T) (services []*Service) {
 	for i := range 2 {
 		testkit.Check(t, a.NewServiceKey(fmt.Sprint("shop", i), firstExpiry, file(i)+".key"))
 	}
-	var exits []*gossip.Member
+	nodes, dirs := []*nodefile.Node{}, []string{t.TempDir(), t.TempDir()}
+	var exits [2]*gossip.Member
+	start := func(i int) {
+		exits[i] = testkit.Must(gossip.Start(gossip.Config{Node: nodes[i], StateDir: dirs[i], Log: quiet, Load: func() directory.Load { return directory.Load{} }}))
+	}
 	for i := range 2 {
 		testkit.Check(t, a.WriteFile(a.Nodes()[i], file(i)))
-		m := testkit.Must(gossip.Start(gossip.Config{
-			Node: testkit.Must(nodefile.Load(file(i), fleet.RoleExit)), StateDir: t.TempDir(), Log: quiet, Load: func() directory.Load { return directory.Load{} },
-		}))
-		t.Cleanup(func() { m.Close() })
-		testkit.Must(m.Records().Add(testkit.Must(a.Entries())...))
-		exits = append(exits, m)
+		nodes = append(nodes, testkit.Must(nodefile.Load(file(i), fleet.RoleExit)))
+		start(i)
+		t.Cleanup(func() { exits[i].Close() })
+		testkit.Must(exits[i].Records().Add(testkit.Must(a.Entries())...))
 	}
 	for _, m := range exits {
 		testkit.Eventually(t, "the exits to meet", func() bool { return m.Ready() && len(m.Peers()) == 1 && m.Peers()[0].Alive })
 	}
 	for i := range 2 {
-		services = append(services, serviceCutOffFrom(t, i, file(i)+".key"))
+		services = append(services, caughtUpService(t, file(i)+".key"))
+	}
+	for i := 0; i < 2 && !exitsMeet; i++ { // each moves to an address of which only its service knows
+		exits[i].Close()
+		nodes[i].Listen, nodes[i].StartAlone = netip.MustParseAddrPort(fmt.Sprint(prefix, 4+i, ":17000")), true
+	}
+	for i := 0; i < 2 && !exitsMeet; i++ {
+		start(i)
+	}
+	for i, s := range services {
+		testkit.Eventually(t, "the exit to be ready", exits[1-i].Ready)
+		callOnly(t.Context(), s, nodes[1-i].BindAddr())
 	}
 	return services
 }
 
-// serviceCutOffFrom catches up, loses its way to one exit, and from then on fetches only what its batches need.
-func serviceCutOffFrom(t *testing.T, lost int, key string) *Service {
+func caughtUpService(t *testing.T, key string) *Service {
 	mandate := testkit.Must(authority.OpenServiceKey(key))
 	mandate.Registrar.DB().Path = key + ".db"
 	testkit.Check(t, mandate.Registrar.DB().Init())
 	s := testkit.Must(New(mandate, quiet))
-	ctx := t.Context()
 	t.Cleanup(s.tasks.Wait)
 	for round := 0; s.state.fault != nil; round++ {
-		if s.state.fault = s.round(ctx, &s.state, round); round == 1000 {
+		if s.state.fault = s.round(t.Context(), &s.state, round); round == 1000 {
 			t.Fatal(s.state.fault)
 		}
 		time.Sleep(roundEvery / 5)
 	}
-	e := &exit{queue: make(chan *delivery, maxQueued), polls: make(chan poll, maxQueued)}
-	at := s.state.exits[lost].Exit
-	at.Addr = s.state.exits[1-lost].Exit.Addr // so every handshake fails
-	e.Client = directory.NewClient(s.identity, netip.Addr{}, at)
-	s.state.exits[lost] = e
-	s.tasks.Go(func() { e.deliverAll(ctx) })
-	s.tasks.Go(func() { s.pollAll(ctx, e) })
-	s.tasks.Go(func() { s.commitAll(ctx) })
 	return s
+}
+
+// callOnly has a service call every exit at one address, so that the other's handshakes fail.
+// From then on it fetches only what its batches need.
+func callOnly(ctx context.Context, s *Service, addr netip.AddrPort) {
+	for i, old := range s.state.exits {
+		e, at := &exit{queue: make(chan *delivery, maxQueued), polls: make(chan poll, maxQueued)}, old.Exit
+		at.Addr = addr
+		e.Client = directory.NewClient(s.identity, netip.Addr{}, at)
+		s.state.exits[i] = e
+		s.tasks.Go(func() { e.deliverAll(ctx) })
+		s.tasks.Go(func() { s.pollAll(ctx, e) })
+	}
+	s.tasks.Go(func() { s.commitAll(ctx) })
 }
 
 // extendAda adds a second, and returns how many have been added.
@@ -109,7 +126,7 @@ func TestTwoDatabasesThatEachReachHalfOfTheExitsLoseNoExtension(t *testing.T) {
 	var results sync.Map
 	var confirmed atomic.Int32
 	var both sync.WaitGroup
-	for _, s := range splitServices(t) {
+	for _, s := range splitServices(t, true) {
 		both.Go(func() {
 			for range 10 {
 				if added, err := extendAda(t.Context(), s); err != nil {
@@ -124,5 +141,15 @@ func TestTwoDatabasesThatEachReachHalfOfTheExitsLoseNoExtension(t *testing.T) {
 	}
 	if both.Wait(); confirmed.Load() <= 10 {
 		t.Errorf("%d of 20 were confirmed", confirmed.Load())
+	}
+}
+
+func TestTwoDatabasesLoseNoExtensionThoughTheirHalvesCannotMeet(t *testing.T) {
+	testkit.Slow(t)
+	testkit.KnownIssue(t, "both extensions led to", "each half of an even number of exits takes the other for dead")
+	services := splitServices(t, false)
+	first := testkit.Must(extendAda(t.Context(), services[0]))
+	if second, err := extendAda(t.Context(), services[1]); err == nil && second == first {
+		t.Errorf("both extensions led to %d s", first)
 	}
 }
