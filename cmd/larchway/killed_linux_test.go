@@ -12,11 +12,11 @@ import (
 	"larchway.example/larchway/internal/base/testkit"
 )
 
-const killedCommand = "LARCHWAY_TEST_KILLED_COMMAND"
+const tracedCommand = "LARCHWAY_TEST_KILLED_COMMAND"
 
-// isToBeKilled reports whether this is the process that killedAt has started, in which it runs the command.
-func isToBeKilled(t *testing.T) bool {
-	if line := os.Getenv(killedCommand); line != "" {
+// isTraced reports whether this is the process that traced has started, in which it runs the command.
+func isTraced(t *testing.T) bool {
+	if line := os.Getenv(tracedCommand); line != "" {
 		runtime.LockOSThread() // strace counts each thread's calls apart
 		testkit.Check(t, (&desk{T: t, ctx: t.Context()}).execute(line, io.Discard, io.Discard))
 		return true
@@ -30,9 +30,12 @@ func isToBeKilled(t *testing.T) bool {
 
 // killedAt runs a command in another process, and reports whether that made the nth of some system calls, which kills it.
 func killedAt(t *testing.T, line, calls string, nth int) bool {
-	first := exec.Command("strace", "-f", "-o", os.DevNull, "-e", fmt.Sprintf("inject=%s:signal=KILL:when=%d", calls, nth),
-		testkit.Must(os.Executable()), "-test.run=^"+t.Name()+"$")
-	first.Env = append(os.Environ(), killedCommand+"="+line)
+	return traced(t, line, "-o", os.DevNull, "-e", fmt.Sprintf("inject=%s:signal=KILL:when=%d", calls, nth))
+}
+
+func traced(t *testing.T, line string, options ...string) (killed bool) {
+	first := exec.Command("strace", append(options, "-f", testkit.Must(os.Executable()), "-test.run=^"+t.Name()+"$")...)
+	first.Env = append(os.Environ(), tracedCommand+"="+line)
 	out, err := first.CombinedOutput()
 	if err != nil && first.ProcessState.Exited() {
 		t.Fatalf("%s: %v\n%s", line, err, out)
@@ -41,7 +44,7 @@ func killedAt(t *testing.T, line, calls string, nth int) bool {
 }
 
 func TestACommandThatIsKilledAtAnyWriteCanBeRepeated(t *testing.T) {
-	if isToBeKilled(t) {
+	if isTraced(t) {
 		return
 	}
 	d := newDesk(t)
@@ -72,8 +75,20 @@ func TestACommandThatIsKilledAtAnyWriteCanBeRepeated(t *testing.T) {
 	}
 }
 
+// The first run may have been killed after it removed SQLite's journal, which commits, and before it synced the folder.
+func TestARepeatThatFindsItsWorkDoneSyncsTheFolder(t *testing.T) {
+	if isTraced(t) {
+		return
+	}
+	d := newDeskWithItsExitDown(t)
+	const line = "user revoke --name ada --offline"
+	d.run(line)
+	traced(t, line, "-o", "syncs", "-y", "-e", "trace=fsync")
+	d.contains("the repeat's syncs", string(testkit.Must(os.ReadFile("syncs"))), "/net>")
+}
+
 func TestAnExtensionThatIsKilledInItsLastInstantCanBeRepeated(t *testing.T) {
-	if isToBeKilled(t) {
+	if isTraced(t) {
 		return
 	}
 	testkit.KnownIssue(t, "it was extended twice", "a command that is killed after its last write leaves the folder as one that has succeeded does")
