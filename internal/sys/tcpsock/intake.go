@@ -1,7 +1,7 @@
 package tcpsock
 
 import (
-	"sync/atomic"
+	"sync"
 	"time"
 )
 
@@ -13,12 +13,12 @@ const (
 	// smallSegment is Ethernet's. Loopback's is 64 KiB.
 	smallSegment = 1460
 
-	// A receive buffer is held to what is read in an eighth of a second, from leastIntake up.
+	// A receive buffer grows only to what is read in an eighth of a second, or to leastIntake.
 	// At freeIntake the reader is so fast that the kernel may do as it likes.
 	leastIntake, freeIntake = 32 << 10, 128 << 10
 	// firstBurst is what a reader may take into its own buffer, however slow its link.
 	firstBurst = 512 << 10
-	// wideIntake is the window after Widen, and how much is read before that ends.
+	// wideIntake is the window after Widen.
 	wideIntake = 384 << 10
 )
 
@@ -29,12 +29,13 @@ type Intake struct {
 	since  time.Time
 	recent int // bytes since then
 	size   int
-	wide   atomic.Int64 // bytes that are still to be read at wideIntake
+	sizing sync.Mutex
 }
 
 // Widen lets the sender's next message leave its kernel at once. Any goroutine may call it.
 func (in *Intake) Widen(c *Conn) {
-	in.wide.Store(wideIntake)
+	in.sizing.Lock()
+	defer in.sizing.Unlock()
 	c.openWindow(wideIntake)
 }
 
@@ -45,13 +46,11 @@ func (in *Intake) Read(c *Conn, p []byte) (int, error) {
 	}
 	// The kernel enlarges a buffer only in a read. It is fixed for no longer than that, since a
 	// fixed one drops segments when it is full, and their sender then backs off for up to two minutes.
-	size := max(in.size, leastIntake)
-	if in.wide.Load() > 0 {
-		size = wideIntake
-	}
-	fixed := c.fixReceive(size)
+	in.sizing.Lock()
+	fixed := c.fixReceive(max(in.size, leastIntake))
+	in.sizing.Unlock()
 	n, err := c.Read(p)
-	if in.wide.Add(-int64(n)); !fixed {
+	if !fixed {
 		in.size = freeIntake
 		return n, err
 	}
