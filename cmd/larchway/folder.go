@@ -139,6 +139,9 @@ func upToDateAfter(cmd *cobra.Command, ask errand, work folderWork) *cobra.Comma
 		if !contact.answered && len(contact.missed) > 0 {
 			fmt.Fprintln(cmd.ErrOrStderr(), `No exit answers, so the folder is taken to be up to date. Once one does, run "larchway fleet sync".`)
 		}
+		if contact.answered && contact.untold {
+			_, _ = deliver(cmd, contact) // so that no link need carry a change of terms, which earlier clients refuse; a failure shows later
+		}
 		if err := ask(cmd, contact); err != nil {
 			return err
 		}
@@ -237,6 +240,7 @@ type contact struct {
 	answered bool             // some exit did
 	missed   map[string]error // by the exit's name
 	ahead    bool             // the folder has something that some exit lacks
+	untold   bool             // some change of terms may have reached no exit
 	service  bool             // the network has an accounts service, so the folder is seldom the latest copy
 	quorum   bool             // enough exits answered to know all that a service has confirmed
 }
@@ -259,7 +263,7 @@ func catchUp(cmd *cobra.Command) (c contact, err error) {
 			return c, err
 		}
 		c.ahead, behind = c.ahead || pulled.Ahead || signed, behind || pulled.Entries+news.Foreign > 0
-		if news.Foreign > 0 || news.Service != o.HasService() {
+		if c.untold = o.Untold(); news.Foreign > 0 || news.Service != o.HasService() {
 			continue
 		}
 		if c.service, c.quorum = o.HasService(), o.HeardQuorum(missed); behind && !c.service {

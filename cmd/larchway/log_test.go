@@ -33,6 +33,14 @@ func TestALinkCarriesARenewalThatNoExitHasBeenToldOf(t *testing.T) {
 	equal(t, "a link that earlier clients would refuse", d.invite("user invite --name ada --offline").Account.AsOf, 0)
 }
 
+func TestALinkCarriesNoChangeThatItsOwnCommandTellsTheExitsOf(t *testing.T) {
+	d, _ := newLiveDesk(t)
+	d.announce(d.file("r1.toml"), directory.Load{})
+	d.run("user add --name ada")
+	d.run("user set --name ada --expires 30d --offline")
+	equal(t, "a link that earlier clients would refuse", d.invite("user invite --name ada").Account.AsOf, 0)
+}
+
 func TestAMonitorWarnsAndAnyCommandMendsWhenEveryExitHasGoneBack(t *testing.T) {
 	d, exit := newLiveDesk(t)
 	d.run("fleet monitor --out monitor.json")
