@@ -106,7 +106,7 @@ func (r *setupRun) run(cmd *cobra.Command, args []string) (err error) {
 			return cmd.Context().Err()
 		} else if err := r.report(cmd, invited); err != nil {
 			return err
-		} else if err := r.warnOfSettings(cmd); err != nil || failure == nil {
+		} else if err := r.warnOfFaults(cmd); err != nil || failure == nil {
 			return err
 		} else if !r.upgrade {
 			return fmt.Errorf("the server is set up, but there is no invite: %w", failure)
@@ -254,6 +254,16 @@ func (r *setupRun) sign(cmd *cobra.Command) error {
 	return err
 }
 
+// isAiling reports whether a node's health is that of one which runs and is reached, but has a fault of its own.
+func isAiling(health string) bool {
+	return health == operator.HealthDiskFault || health == operator.HealthBehind || health == operator.HealthOutdated
+}
+
+// accepts reports whether a node's health lets the run go on. An upgrade may be the cure of a fault.
+func (r *setupRun) accepts(health string) bool {
+	return health == operator.HealthOK || health == operator.HealthFull || r.upgrade && isAiling(health)
+}
+
 func (r *setupRun) awaitNodes(cmd *cobra.Command) error {
 	o, err := readFolder(cmd)
 	if err != nil {
@@ -262,7 +272,7 @@ func (r *setupRun) awaitNodes(cmd *cobra.Command) error {
 	restarted := map[fleet.NodeID]bool{}
 	for start := time.Now(); ctxtime.Sleep(cmd.Context(), time.Second/4); {
 		health := o.Survey(cmd.Context()).Health()
-		i := slices.IndexFunc(r.nodes, func(n setup.Node) bool { return health[n.ID] != operator.HealthOK && n.State == fleet.Active })
+		i := slices.IndexFunc(r.nodes, func(n setup.Node) bool { return !r.accepts(health[n.ID]) && n.State == fleet.Active })
 		if i < 0 {
 			return nil
 		}
@@ -272,7 +282,9 @@ func (r *setupRun) awaitNodes(cmd *cobra.Command) error {
 			_ = r.server.Restart(n) // if it stays down, its log says why
 			restarted[n.ID], start = true, time.Now()
 		}
-		if time.Since(start) > time.Minute {
+		if late := time.Since(start) > time.Minute; late && isAiling(health[n.ID]) {
+			return fmt.Errorf("after a minute, %s is still %s. \"larchway fleet status %s\" says why", n.Name, health[n.ID], shellWord(r.net))
+		} else if late {
 			return fmt.Errorf("after a minute, %s is still %s. See that no firewall closes the ports that \"larchway fleet status %s\" lists, or the two above each exit's, and run this again. "+
 				"Its log ends with %q", n.Name, health[n.ID], shellWord(r.net), r.server.LastWords(n))
 		}
@@ -341,13 +353,19 @@ func (r *setupRun) report(cmd *cobra.Command, invited bool) error {
 	})
 }
 
-// warnOfSettings tells what the server's exits could not put into effect, such as their firewall.
-func (r *setupRun) warnOfSettings(cmd *cobra.Command) error {
+// warnOfFaults tells of nodes that ail, and of what the server's exits could not put into effect, such as their firewall.
+func (r *setupRun) warnOfFaults(cmd *cobra.Command) error {
 	o, err := readFolder(cmd)
 	if err != nil {
 		return err
 	}
-	for _, e := range o.Survey(cmd.Context()).Exits {
+	survey := o.Survey(cmd.Context())
+	for _, n := range r.nodes {
+		if health := survey.Health()[n.ID]; isAiling(health) {
+			fmt.Fprintf(cmd.ErrOrStderr(), "Warning: %s is %s. \"larchway fleet status %s\" says why.\n", n.Name, health, shellWord(r.net))
+		}
+	}
+	for _, e := range survey.Exits {
 		if e.Load.Pending != "" && slices.ContainsFunc(r.nodes, func(n setup.Node) bool { return n.ID == e.ID }) {
 			fmt.Fprintf(cmd.ErrOrStderr(), "Warning: %s does not run on its latest settings: %q\n", e.Name, e.Load.Pending)
 		}

@@ -1,4 +1,4 @@
-# Four faults of `setup`
+# Five faults of `setup`
 
 **Found by** an independent tester of the operator's tools, a model.
 
@@ -8,9 +8,10 @@
 | `setup-fails-once-first-has-expired` | An upgrade or a second server ended with status 1, and its ports were not printed. | A failure of the invite ended the command. | The report comes in any case. An account that has ended is passed over, unless `--name` asks for it. | `TestAFirstAccountThatHasEndedNeitherFailsARunNorReturns` |
 | `setup-reissues-revoked-account` | An upgrade issued an account with no limits in place of a revoked one. | Revoked was taken for missing. | As above. An upgrade also makes no account that it was not asked for. | The same |
 | `setup-cannot-put-back-all-files` | With all nodes' files deleted, `setup` said that another server ran them. | A server with no such file was taken for another machine. | It is the same machine if a process of ours there has the node's port. | `TestASecondRunPutsBackAllTheNodesFiles` |
+| `setup-cannot-upgrade-full-server` | `--upgrade` reloaded no node of a busy server, and blamed a firewall. | It waited for every node to be `ok`. | `full` will do. An upgrade also goes on, with a warning, past a node that is `disk-fault`, `behind` or `outdated`; no test covers those. | `TestAServerThatIsFullCanBeUpgraded` |
 
 To leave the firewall off after a private login lost, since the exits' ports would then answer scans.
 
 **Cost.** A run can end with status 0 and no invite, and then says why. A first run over a private link signs the exits' settings twice.
 
-The three tests were seen to fail without the fixes.
+The four tests were seen to fail without the fixes.

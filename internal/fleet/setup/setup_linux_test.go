@@ -276,6 +276,24 @@ func TestAnOperatorWhoLogsInOverAPrivateLinkIsAdmittedByTheExits(t *testing.T) {
 	}
 }
 
+func TestAServerThatIsFullCanBeUpgraded(t *testing.T) {
+	w := newWorld(t)
+	w.addServer(1, false)
+	link, _ := w.setUp("ada@" + first)
+	net := filepath.Join(w.folder, "larchway-net")
+	w.connect(link)
+	w.fetch()
+	for _, exit := range []string{"e1", "e2"} {
+		w.must(bedtest.Binary(t), "node", "set", net, "--name", exit, "--max-sessions", "1", "--out", filepath.Join(w.folder, exit+".toml"))
+	}
+	testkit.Eventually(t, "an exit to be full", func() bool {
+		status, _, _ := w.run(bedtest.Binary(t), "fleet", "status", net)
+		return strings.Contains(status, " full ")
+	})
+	w.setUp("--upgrade ada@" + first)
+	w.onServer(first, "ls /run/units/helper-restarted")
+}
+
 func TestASecondRunPutsBackAllTheNodesFiles(t *testing.T) {
 	w := newWorld(t)
 	w.addServer(1, false)
