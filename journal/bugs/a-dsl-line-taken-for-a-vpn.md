@@ -10,6 +10,6 @@
 
 **Not tried on a real line.** The kernel at hand has no PPP, so the tests use a table in the format that the kernel's source prints.
 
-**Still open.** The count proves nothing for a serial modem, for PPPoE in user space, for two lines to one peer, or beside a PPP link that is a VPN (`TestAModemsPPPLinkIsNoTunnelThoughAnotherUplinkRoutesToSomeHost`).
+**Still open.** The count proves nothing for PPPoE in user space, for two lines to one peer, or beside a PPP link that is a VPN. A serial modem has [its own proof](a-modem-taken-for-a-vpn.md).
 
 **Tests.** `TestADSLLineIsNoTunnelThoughAnotherUplinkRoutesToSomeHost` failed without the fix. `TestADSLLineVouchesForNoVPNBesideIt` holds the caution.

@@ -89,29 +89,9 @@ func isTunnel(link netlink.Link, routedRound func() bool) bool {
 	case "ether":
 		return slices.Contains([]string{"tuntap", "vxlan", "geneve", "gretap", "ip6gretap"}, link.Type())
 	case "ppp":
-		return routedRound() && !isAllPPPoE()
+		return routedRound() && !isModem(link) && !isAllPPPoE()
 	}
 	return !slices.Contains([]string{"device", "rmnet", "wwan"}, link.Type()) // modems that carry bare IP packets
-}
-
-var (
-	pppoeTable = "/proc/net/pppoe"
-	listLinks  = netlink.LinkList
-)
-
-// isAllPPPoE reports whether every PPP link surely runs straight over Ethernet. The kernel does not say
-// which link has which session, so they are counted. Those with one peer may be bundled in one link.
-func isAllPPPoE() bool {
-	table, err1 := os.ReadFile(pppoeTable)
-	links, err2 := listLinks()
-	peers := map[string]bool{}
-	for line := range strings.Lines(string(table)) {
-		if f := strings.Fields(line); len(f) > 1 && f[0] != "Id" {
-			peers[f[1]] = true
-		}
-	}
-	links = slices.DeleteFunc(links, func(link netlink.Link) bool { return link.Attrs().EncapType != "ppp" })
-	return errors.Join(err1, err2) == nil && len(peers) > 0 && len(peers) == len(links)
 }
 
 func hasHostRoute(devices []string) bool {

@@ -73,7 +73,7 @@ func TestADSLLineIsNoTunnelThoughAnotherUplinkRoutesToItsNameServer(t *testing.T
 }
 
 func expectDSLLine(t *testing.T, nameServers ...netip.AddrPort) {
-	line := &netlink.GenericLink{LinkType: "ppp", LinkAttrs: netlink.LinkAttrs{EncapType: "ppp"}}
+	line := pppLink(0)
 	route := fmt.Sprintf("eth0	%08X	010200C0	0007	0	0	101	FFFFFFFF	0	0	0\n", binary.NativeEndian.Uint32(routedHost.Addr().AsSlice()))
 	if isTunnel(line, func() bool { return listsHostRoute(strings.NewReader(route), []string{"eth0"}, nameServers...) }) {
 		t.Error("the line is taken for a VPN")
@@ -90,10 +90,27 @@ func havePPP(t *testing.T, links int, peers ...int) {
 	}
 	pppoeTable = t.TempDir() + "/pppoe"
 	testkit.Check(t, os.WriteFile(pppoeTable, table, 0o600))
-	listLinks = func() ([]netlink.Link, error) {
-		ppp := &netlink.GenericLink{LinkAttrs: netlink.LinkAttrs{EncapType: "ppp"}}
-		return append(slices.Repeat([]netlink.Link{ppp}, links), new(netlink.Device)), nil
+	listLinks = func() (all []netlink.Link, _ error) {
+		for unit := range links {
+			all = append(all, pppLink(unit))
+		}
+		return append(all, new(netlink.Device)), nil
 	}
+	oldPIDs, oldLocks, oldUser := pidFolders, lockFolders, pppdUser
+	t.Cleanup(func() { pidFolders, lockFolders, pppdUser = oldPIDs, oldLocks, oldUser })
+	pidFolders, lockFolders, pppdUser = []string{t.TempDir(), t.TempDir()}, []string{t.TempDir()}, uint32(os.Geteuid())
+}
+
+func pppLink(unit int) netlink.Link {
+	return &netlink.GenericLink{LinkType: "ppp", LinkAttrs: netlink.LinkAttrs{Name: fmt.Sprint("ppp", unit), EncapType: "ppp"}}
+}
+
+// runPPPD writes the files that pppd does when it runs a link over a port, and returns the lock.
+func runPPPD(t *testing.T, unit, pid int, port string) (lock string) {
+	lock = lockFolders[0] + "/LCK.." + port
+	testkit.Check(t, os.WriteFile(fmt.Sprintf("%s/ppp%d.pid", pidFolders[0], unit), fmt.Appendln(nil, pid), 0o600))
+	testkit.Check(t, os.WriteFile(lock, fmt.Appendf(nil, "%10d\n", pid), 0o600))
+	return lock
 }
 
 func TestADSLLineIsNoTunnelThoughAnotherUplinkRoutesToSomeHost(t *testing.T) {
@@ -112,7 +129,53 @@ func TestADSLLineVouchesForNoVPNBesideIt(t *testing.T) {
 }
 
 func TestAModemsPPPLinkIsNoTunnelThoughAnotherUplinkRoutesToSomeHost(t *testing.T) {
-	testkit.KnownIssue(t, `taken for a VPN`, "a dead PPP uplink that is not surely PPPoE is not left if another uplink has a route to a single host that is no name server, since it may then be a VPN")
+	havePPP(t, 1)
+	runPPPD(t, 0, os.Getpid(), "ttyUSB0")
+	expectDSLLine(t)
+}
+
+func TestADSLLineIsNoTunnelBesideAModem(t *testing.T) {
+	havePPP(t, 2, 1)
+	runPPPD(t, 1, os.Getpid(), "ttyACM0")
+	expectDSLLine(t)
+}
+
+func TestAVPNIsNotTakenForAModem(t *testing.T) {
+	self := os.Getpid()
+	for name, arrange := range map[string]func(*testing.T){
+		"it uses a pseudo-terminal": func(t *testing.T) { runPPPD(t, 0, self, "pts_3") },
+		"or an old kind of one":     func(t *testing.T) { runPPPD(t, 0, self, "ttyp0") },
+		"a modem is beside it": func(t *testing.T) {
+			runPPPD(t, 0, self, "pts_3")
+			runPPPD(t, 1, os.Getppid(), "ttyUSB0")
+		},
+		"a modem's pppd was killed": func(t *testing.T) { runPPPD(t, 0, 1<<30, "ttyUSB0") },
+		"another pppd has its name too": func(t *testing.T) {
+			runPPPD(t, 0, self, "ttyUSB0")
+			testkit.Check(t, os.WriteFile(pidFolders[1]+"/ppp0.pid", fmt.Appendln(nil, os.Getppid()), 0o600))
+		},
+		"another user made the files": func(t *testing.T) {
+			runPPPD(t, 0, self, "ttyUSB0")
+			pppdUser++
+		},
+		"the lock is a symbolic link": func(t *testing.T) {
+			testkit.Check(t, os.Symlink(runPPPD(t, 0, self, "pts_3"), lockFolders[0]+"/LCK..ttyS0"))
+		},
+		"or a hard one": func(t *testing.T) {
+			testkit.Check(t, os.Link(runPPPD(t, 0, self, "pts_3"), lockFolders[0]+"/LCK..ttyS0"))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			havePPP(t, 2)
+			if arrange(t); !isTunnel(pppLink(0), func() bool { return true }) {
+				t.Error("it is taken for a line")
+			}
+		})
+	}
+}
+
+func TestAPPPLineOfUnknownKindIsNoTunnelThoughAnotherUplinkRoutesToSomeHost(t *testing.T) {
+	testkit.KnownIssue(t, `taken for a VPN`, "a dead PPP uplink that is not surely PPPoE or a modem's is not left if another uplink has a route to a single host that is no name server, since it may then be a VPN")
 	havePPP(t, 1)
 	expectDSLLine(t)
 }
