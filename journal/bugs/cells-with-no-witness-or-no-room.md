@@ -16,4 +16,4 @@ Both tests are still expected to fail.
 The service cannot tell it from an informer, and in both cases the older accounts can lose their last address. So one of the two promises must give way.
 
 **More are cut off than can be lent an address** (`TestNoSessionExpiresThoughMoreAreCutOffThanCanBeLentAnAddress`). An address serves only if no informer is told it. With fewer addresses than accounts, some must share one or go without.
-Those accounts look alike, so for any grouping there is a choice of informers that burns an honest account's address. A better grouping could lose fewer sessions, but cannot be sure to lose none. We built none.
+Those accounts look alike, so for any grouping there is a choice of informers that burns an honest account's address. [A better grouping](no-lifeline-and-no-cell.md) loses fewer sessions, but cannot be sure to lose none.

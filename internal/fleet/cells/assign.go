@@ -51,6 +51,7 @@ type round struct {
 	prior   float64
 	queues  [needs][]waiting // each has the lowest hazard first
 	adrift  []Account        // those that need a lifeline, the lowest hazard first
+	refused []Account        // those of them that got none
 	free    []Address
 	exposed []Address // they would be free, but a revoked account knows them
 	loads   []load    // of the cells that have members
@@ -81,6 +82,9 @@ func (t *Table) Assign(now Time, supply Supply) (wanted int) {
 			if r.rescue(wanted, supply) {
 				wanted++
 			}
+			if len(r.adrift) == 0 {
+				r.queueRefused()
+			}
 		case size == 0:
 			return wanted
 		case r.fill(n, size):
@@ -103,7 +107,6 @@ func (t *Table) Assign(now Time, supply Supply) (wanted int) {
 
 // survey queues the accounts that wait, and weighs the cells.
 func (r *round) survey() {
-	var graded [needs][grades][]waiting
 	hazards := make([]float32, len(r.state.Accounts))
 	newcomers := float32(r.newcomersRisk(r.now))
 	for a := range r.state.Accounts {
@@ -118,24 +121,13 @@ func (r *round) survey() {
 		if len(r.stranded) > 0 && r.needsLifeline(Account(a)) {
 			r.adrift = append(r.adrift, Account(a))
 		} else if n, waits := r.needOf(s, lasted); waits {
-			hazard := max(float64(hazards[a]), r.prior) // so that no new cell is larger than usual
-			if hazard > 0.5 {
-				hazard = math.Ldexp(hazard, min(int(s.Strikes), weighedStrikes))
-			}
-			grade := &graded[n][min(weighedStrikes-math.Ilogb(hazard), grades-1)]
-			*grade = append(*grade, waiting{Account(a), float32(hazard)})
+			r.enqueue(n, Account(a), float64(hazards[a]))
 		}
 	}
 	slices.SortStableFunc(r.adrift, func(a, b Account) int {
 		return cmp.Or(cmp.Compare(r.state.Accounts[a].Strikes, r.state.Accounts[b].Strikes), cmp.Compare(hazards[a], hazards[b]))
 	})
-	for n := range graded {
-		for _, grade := range slices.Backward(graded[n][:]) {
-			// Accounts that shared one cell seldom share the next, so an informer cuts few off from both.
-			r.rng.Shuffle(len(grade), func(i, j int) { grade[i], grade[j] = grade[j], grade[i] })
-			r.queues[n] = append(r.queues[n], grade...)
-		}
-	}
+	r.sortQueues()
 	known := r.knownToRevoked()
 	for _, addr := range r.open() {
 		c := &r.state.Cells[addr]
@@ -150,6 +142,31 @@ func (r *round) survey() {
 			r.free = append(r.free, addr)
 		case !r.Private(r.now, addr):
 			r.loads = append(r.loads, l)
+		}
+	}
+}
+
+// enqueue adds an account to the end of a queue, which must then be sorted.
+func (r *round) enqueue(n need, a Account, hazard float64) {
+	hazard = max(hazard, r.prior) // so that no new cell is larger than usual
+	if hazard > 0.5 {
+		hazard = math.Ldexp(hazard, min(int(r.state.Accounts[a].Strikes), weighedStrikes))
+	}
+	r.queues[n] = append(r.queues[n], waiting{a, float32(hazard)})
+}
+
+func (r *round) sortQueues() {
+	for n, queue := range r.queues {
+		var graded [grades][]waiting
+		for _, w := range queue {
+			grade := &graded[min(weighedStrikes-math.Ilogb(float64(w.hazard)), grades-1)]
+			*grade = append(*grade, w)
+		}
+		r.queues[n] = queue[:0]
+		for _, grade := range slices.Backward(graded[:]) {
+			// Accounts that shared one cell seldom share the next, so an informer cuts few off from both.
+			r.rng.Shuffle(len(grade), func(i, j int) { grade[i], grade[j] = grade[j], grade[i] })
+			r.queues[n] = append(r.queues[n], grade...)
 		}
 	}
 }

@@ -118,7 +118,7 @@ func (r *round) rescue(wanted int, supply Supply) (buys bool) {
 	case wanted < min(supply.Room, supply.Budget):
 		return true
 	case wanted >= supply.Budget:
-		r.share(a)
+		r.refuse(a)
 		return false
 	}
 	for {
@@ -126,13 +126,31 @@ func (r *round) rescue(wanted int, supply Supply) (buys bool) {
 			return true
 		}
 		if len(r.free) > len(r.adrift) || !r.merge(lifelineCost) {
-			r.share(a)
+			r.refuse(a)
 			for _, other := range r.adrift {
-				r.share(other)
+				r.refuse(other)
 			}
 			r.adrift = nil
 			return false
 		}
+	}
+}
+
+// refuse takes an account for which no lifeline can be had.
+func (r *round) refuse(a Account) {
+	if r.share(a); len(r.Addresses(a)) == 0 {
+		r.refused = append(r.refused, a)
+	}
+}
+
+// queueRefused has those accounts wait for a cell, like any other that has no address.
+func (r *round) queueRefused() {
+	for _, a := range r.refused {
+		s := &r.state.Accounts[a]
+		r.enqueue(need(s.Class), a, r.hazard(s, r.prior))
+	}
+	if len(r.refused) > 0 {
+		r.sortQueues()
 	}
 }
 

@@ -47,6 +47,16 @@ func TestNoSessionExpiresThoughMoreAreCutOffThanCanBeLentAnAddress(t *testing.T)
 	w.expectNoExpiry(w.users[20:])
 }
 
+func TestAnAccountThatGetsNoLifelineStillGetsACell(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(10) {
+		w := newWorld(t, seed)
+		w.core.config.PerDay = len(w.core.bought) + 70
+		w.besiege(12*time.Minute, w.users[:20]...)
+		w.expectNoExpiry(w.users[20:])
+	}
+}
+
 func TestNoSessionExpiresInASiegeOnANetworksFirstDay(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(5) {
