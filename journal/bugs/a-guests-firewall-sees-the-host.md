@@ -1,0 +1,27 @@
+# A guest passed the firewall by a site's direct rule
+
+**Found by** an independent tester of the fixes of LANs, a model. It is what [an earlier fix](a-guests-own-direct-name.md) left open.
+
+**How it showed.** A router forbade its guests a private host beyond its uplink. With `--direct office.ir`, a guest reached it by `wiki.office.ir`.
+
+**Cause.** The firewall saw only the stand-in, and the client dialled the host from the machine itself.
+
+**Fix.** The firewall is shown the real address (`routes/shown_linux.go`). One chain at the start of the forward hook writes it into the guest's packet, and one at the end puts the stand-in back.
+The packet's route is chosen before that hook, so it can go nowhere but to the device, and the device sees what it always did. The address is put in place when the name is looked up.
+
+The client dials a private address for a guest only if that was being shown when the packet came (`names/shown.go`). A packet that came earlier, as for a stand-in from before a restart, is dropped, and its repeat is judged.
+
+| Other option, not built | Against |
+|---|---|
+| Translate the stand-in with the kernel's NAT | The device would have to ask the kernel what each packet had meant, and a wrong answer leads to the exit's host of that address. |
+| Send the firewall a trial packet | It would come by the device and not by the guest's link, which is what rules match. |
+| Refuse guests every such host | Containers would lose an office that the user has named. |
+
+**Cost.**
+- The first look-up of such a name takes 100 ms longer. If the stand-in is older, a guest's first connection takes a second longer, and its first datagrams are lost.
+- A guest reaches only one IPv4 address of such a name, and no private one if the name also has a public IPv4 address. It reaches no private IPv6 address.
+- A firewall's `reject` names the real address, which the guest does not recognise, so it waits as for a `drop`.
+- Before Linux 5.12 the client has no table that goes with it, and nothing is shown. The firewall is passed there as before.
+
+**Tests.** `TestARuleForASiteLeadsNoGuestPastTheFirewall` was an expected failure. `TestTheFirewallJudgesEvenAGuestsFirstPacketForAPrivateHost` was seen to fail without the fix.
+`TestTheFirewallSeesWhatIsShownAndTheDeviceWhatWasSent` and `TestTheFirewallIsShownOnlyAPrivateHostThatAGuestMayReachByName` hold the parts.
