@@ -235,9 +235,14 @@ func (s *Set) Find(to dest.Addr) (action Action, found bool) {
 		action, _, found = s.findName(to.Name)
 		return action, found
 	}
-	action, found = s.findRange(to.IP)
-	if nat64.Contains(to.IP) {
-		behind, ok := s.findRange(netip.AddrFrom4([4]byte(to.IP.AsSlice()[12:])))
+	return s.findAddress(to.IP, 0)
+}
+
+// findAddress passes over ranges whose prefixes have fewer bits than least.
+func (s *Set) findAddress(addr netip.Addr, least int) (action Action, found bool) {
+	action, found = s.findRange(addr, least)
+	if nat64.Contains(addr) {
+		behind, ok := s.findRange(netip.AddrFrom4([4]byte(addr.AsSlice()[12:])), least)
 		if ok && behind.strictness() > action.strictness() {
 			return behind, true
 		}
@@ -248,10 +253,10 @@ func (s *Set) Find(to dest.Addr) (action Action, found bool) {
 // nat64 is the well-known prefix of RFC 6052. Its addresses end with the IPv4 ones that they lead to.
 var nat64 = netip.MustParsePrefix("64:ff9b::/96")
 
-func (s *Set) findRange(addr netip.Addr) (action Action, found bool) {
+func (s *Set) findRange(addr netip.Addr, least int) (action Action, found bool) {
 	for _, bits := range slices.Backward(s.lengths) {
 		prefix, err := addr.Prefix(bits) // which may be a length of the other family
-		if action, ok := s.ranges[keyOf(prefix)]; ok && err == nil {
+		if action, ok := s.ranges[keyOf(prefix)]; ok && err == nil && bits >= least {
 			return action, true
 		}
 	}
@@ -271,7 +276,9 @@ func (s *Set) Strictest(addrs []netip.Addr) (kept []netip.Addr) {
 		to := dest.FromAddrPort(netip.AddrPortFrom(addr, 0))
 		n := s.Match(to).strictness()
 		if family, _ := to.IP.Prefix(0); n == Block.strictness() && s.ranges[keyOf(family)] == Block {
-			n = -1
+			if action, found := s.findAddress(to.IP, 1); !found || action != Block {
+				n = -1
+			}
 		}
 		switch {
 		case n > most:

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"strings"
 	"testing"
 
@@ -158,6 +159,16 @@ func BenchmarkALargeList(b *testing.B) {
 	for b.Loop() {
 		if err := new(Set).ReadList(Block, strings.NewReader(text.String()), nil); err != nil {
 			b.Fatal(err)
+		}
+	}
+}
+
+func TestABlockOfAFamilyHidesNoBlockOfARange(t *testing.T) {
+	s := &Set{Default: Direct}
+	testkit.Check(t, s.Read(strings.NewReader("block ::/0\nblock 2001:db8:3::/64\nblock 198.51.100.0/24")))
+	for addr, want := range map[string]string{"2001:db8:3::1": "2001:db8:3::1", "64:ff9b::c633:6401": "64:ff9b::c633:6401", "2001:db8::1": "192.0.2.1"} {
+		if got := s.Strictest([]netip.Addr{netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr(addr)}); len(got) != 1 || got[0].String() != want {
+			t.Errorf("with %s, the host is judged by %v", addr, got)
 		}
 	}
 }
