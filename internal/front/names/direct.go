@@ -266,9 +266,16 @@ func (s search) askUntilAnswered(ctx context.Context, server netip.AddrPort, kin
 	}
 }
 
+// errServerIsStandIn is for a forwarder that has looked its upstream's name up. Such a packet would mark
+// the user. As a refusal, it has the forwarder turn to another upstream at once.
+var errServerIsStandIn = fmt.Errorf("%w, since its upstream is a stand-in, which means nothing outside the tunnel", dnsstub.Refusal(dnsmessage.RCodeServerFailure))
+
 func (r *Resolver) dial(ctx context.Context, network, address string) (net.Conn, error) {
 	var dialer net.Dialer
 	if r.Bypass != nil {
+		if to, _ := netip.ParseAddrPort(address); IsStandIn(to.Addr()) && !r.Bypass.IsOfTheNetwork(to.Addr()) {
+			return nil, errServerIsStandIn
+		}
 		dialer.Control = r.Bypass.Exempt
 	}
 	return dialer.DialContext(ctx, network, address)

@@ -270,3 +270,43 @@ func TestAForwarderThatIsFullForAMomentCostsNoDirectName(t *testing.T) {
 	}))
 	c.expect("bank.test", "[192.0.2.1]")
 }
+
+// A waryMachine opens no socket to a stand-in, and fails the test instead.
+type waryMachine struct {
+	machine
+	t *testing.T
+}
+
+func (m *waryMachine) Exempt(_, address string, _ syscall.RawConn) error {
+	if IsStandIn(netip.MustParseAddrPort(address).Addr()) {
+		m.t.Errorf("%s is dialled outside the tunnel", address)
+		return syscall.EPERM
+	}
+	return nil
+}
+
+func TestAnUpstreamThatIsAStandInIsNotAskedOutside(t *testing.T) {
+	c := capture(t, testkit.Patience)
+	c.Bypass = &waryMachine{t: t}
+	upstream := netip.AddrPortFrom(c.standIns.assign("dns.test"), dnsstub.Port)
+	c.use(serve(t, own, func(q []byte) []byte { return c.forward(upstream, q) }))
+	c.expect("bank.test", "[]")
+}
+
+func TestARecursiveResolverIsToldOfARootServer(t *testing.T) {
+	var m dnsmessage.Message
+	priming := dnsmessage.Message{Questions: []dnsmessage.Question{{Name: dnsmessage.MustNewName("."), Type: dnsmessage.TypeNS, Class: dnsmessage.ClassINET}}}
+	testkit.Check(t, m.Unpack(replyTo(t, new(Resolver), testkit.Must(priming.Pack()), router, false)))
+	if m.RCode != dnsmessage.RCodeSuccess || len(m.Answers) != 1 || m.Answers[0].Header.Type != dnsmessage.TypeNS {
+		t.Errorf("the answer is %v, with %v", m.RCode, m.Answers)
+	}
+}
+
+func TestADirectNameIsFoundThoughTheUpstreamIsKnownByName(t *testing.T) {
+	testkit.KnownIssue(t, `^bank\.test is at \[\], .*stand-in`, "with --tun, direct names are not found if the machine's resolver starts from the root, or knows its upstream only by name")
+	c, upstream := capture(t, testkit.Patience), serve(t, own, at(1))
+	c.Bypass = &waryMachine{t: t}
+	byName := netip.AddrPortFrom(c.standIns.assign("localhost"), upstream.Port())
+	c.use(serve(t, own, func(q []byte) []byte { return c.forward(byName, q) }))
+	c.expect("bank.test", "[192.0.2.1]")
+}
