@@ -8,7 +8,7 @@
 // The first is a routing table whose last resort is "unreachable", and rules
 // that lead there. While there is a device, it is that table's better route.
 //
-//	marked                 past these rules
+//	marked, or DHCP        past these rules
 //	to port 53             the table, so that no look-up reaches the local router
 //	to a local range       the main table, but not its default route
 //	to a guest             the same

@@ -12,7 +12,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const dnsPort, dnsOverTLSPort = 53, 853
+const (
+	dnsPort, dnsOverTLSPort          = 53, 853
+	dhcpServerPort, dhcpClientPort   = 67, 68
+	dhcp6ServerPort, dhcp6ClientPort = 547, 546
+)
 
 // firewall outlasts the client. To read it, run "nft list table inet larchway".
 var firewall = &nftables.Table{Family: nftables.TableFamilyINet, Name: "larchway"}
@@ -41,7 +45,7 @@ func alwaysOut() []rule {
 		accept("the client's own", isMarked()),
 		accept("loopback", leavesBy("lo")),
 		// What keeps the link alive may go to a public address.
-		accept("DHCP", isProtocol(unix.IPPROTO_UDP), transport(0, 0, 68, 0, 67)),
+		accept("DHCP", isProtocol(unix.IPPROTO_UDP), transport(0, 0, dhcpClientPort, 0, dhcpServerPort)),
 		accept("neighbour solicitation", isProtocol(unix.IPPROTO_ICMPV6), transport(0, 135)),
 		accept("neighbour advertisement", isProtocol(unix.IPPROTO_ICMPV6), transport(0, 136)),
 	}

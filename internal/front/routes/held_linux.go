@@ -136,6 +136,9 @@ func hopLimitChain() chain {
 // inputChain keeps the network from posing as the tunnel, and from reaching a port of ours.
 func inputChain(port uint16) chain {
 	rules := []rule{accept("loopback", comesBy("lo")), accept("the tunnel", comesBy(Device))}
+	for _, p := range privateRanges { // a socket keeps the device's address if another firewall turns its packets to a local host
+		rules = append(rules, accept(fmt.Sprint("replies from ", p), comesFrom(p), hasDirection(replyDirection), wasRedirected()))
+	}
 	for _, f := range families {
 		rules = append(rules, drop(fmt.Sprint("to ", f.address), goesTo(netip.PrefixFrom(f.address, f.address.BitLen()))))
 	}

@@ -79,7 +79,7 @@ func TestADatagramForTheRealAddressReachesOnlyTheClient(t *testing.T) {
 	own := testkit.Must((&net.ListenConfig{Control: Exempt}).ListenPacket(t.Context(), "udp", ":6882"))
 	defer own.Close()
 	sendUntilHeard(t, peer, "172.20.9.1", 6882, own)
-	sendUntilHeard(t, peer, "224.0.0.1", 6883, testkit.Must(net.ListenPacket("udp4", ":6883")))
+	sendUntilHeard(t, peer, "239.1.1.1", 6883, join(t, "239.1.1.1", 6883)) // as a provider's television comes
 }
 
 func TestTheRouterAndWhatItHasARouteForAreReachedAsBefore(t *testing.T) {

@@ -131,6 +131,13 @@ func hasDirection(direction byte) []expr.Any {
 	return equals([]byte{direction}, &expr.Ct{Register: 1, Key: expr.CtKeyDIRECTION})
 }
 
+// wasRedirected matches a flow whose destination the kernel's NAT has changed.
+func wasRedirected() []expr.Any {
+	const redirected = 1 << 5 // IPS_DST_NAT
+	bit := binary.NativeEndian.AppendUint32(nil, redirected)
+	return equals(bit, &expr.Ct{Register: 1, Key: expr.CtKeySTATUS}, &expr.Bitwise{SourceRegister: 1, DestRegister: 1, Len: 4, Mask: bit, Xor: make([]byte, 4)})
+}
+
 func comesBy(device string) []expr.Any { return meta(expr.MetaKeyIIFNAME, []byte(device+"\x00")...) }
 
 func leavesBy(device string) []expr.Any { return meta(expr.MetaKeyOIFNAME, []byte(device+"\x00")...) }
@@ -141,6 +148,10 @@ func transport(offset uint32, want ...byte) []expr.Any {
 
 func goesToPort(port uint16) []expr.Any {
 	return transport(2, binary.BigEndian.AppendUint16(nil, port)...)
+}
+
+func comesFromPort(port uint16) []expr.Any {
+	return transport(0, binary.BigEndian.AppendUint16(nil, port)...)
 }
 
 func goesTo(p netip.Prefix) []expr.Any { return append(hasVersionOf(p), destinationIn(p)...) }

@@ -149,7 +149,22 @@ func (f family) rules() []*netlink.Rule {
 	rest.Mark, rest.Invert = mark, true
 	rules := slices.Concat(f.jumpOver(priority, mark), f.lookUpRules(priority, f.localRules(f.localRule)), []*netlink.Rule{rest})
 	early := append(f.jumpOver(earlyPriority, 0, mark), f.lookUpRules(earlyPriority, f.localRules(f.earlyLocalRule))...)
-	return slices.Concat(rules, early, []*netlink.Rule{f.rule(earlyPriority+2, table)})
+	return slices.Concat(rules, early, []*netlink.Rule{f.rule(earlyPriority+2, table)}, f.renewalRules())
+}
+
+// renewalRules take the machine's DHCP past all of ours. A lease is renewed from a socket that may be tied to no
+// link, and through the tunnel it would tell the exit the user's address, and the provider the exit's.
+func (f family) renewalRules() (rules []*netlink.Rule) {
+	if f.id != unix.AF_INET {
+		return nil
+	}
+	for _, first := range []int{priority, earlyPriority} {
+		rule := f.rule(first-1, unix.RT_TABLE_UNSPEC)
+		rule.IifName, rule.IPProto, rule.Goto = "lo", unix.IPPROTO_UDP, first+3
+		rule.Sport, rule.Dport = netlink.NewRulePortRange(dhcpClientPort, dhcpClientPort), netlink.NewRulePortRange(dhcpServerPort, dhcpServerPort)
+		rules = append(rules, rule)
+	}
+	return rules
 }
 
 // jumpOver takes packets with these marks past the three priorities from first on.

@@ -23,11 +23,16 @@ func (l layout) nearChains() []chain {
 	for _, subnet := range l.near {
 		near.rules = append(near.rules, drop(fmt.Sprint("to ", subnet), goesTo(subnet)))
 	}
-	return []chain{near, forOwn(near, leavesBy(Device)), forGuests(near, leavesBy(Device))}
+	// The output hook would show the device for a packet that another firewall has since translated to a near address.
+	own := filter("own_near", nftables.ChainHookPostrouting, nftables.ChainPolicyAccept, []rule{
+		drop("DHCP of IPv6, which then asks its link", leavesBy(Device), isProtocol(unix.IPPROTO_UDP), comesFromPort(dhcp6ClientPort), goesToPort(dhcp6ServerPort)),
+		jump(near.Name, near.Name, leavesBy(Device)),
+	})
+	return []chain{near, own, forGuests(near, leavesBy(Device))}
 }
 
-func forOwn(c chain, match []expr.Any) chain {
-	return filter("own_"+c.Name, nftables.ChainHookOutput, nftables.ChainPolicyAccept, []rule{jump(c.Name, c.Name, match)})
+func forOwn(c chain) chain {
+	return filter("own_"+c.Name, nftables.ChainHookOutput, nftables.ChainPolicyAccept, []rule{jump(c.Name, c.Name)})
 }
 
 // forGuests comes before the counting, which would blame another firewall.
@@ -54,7 +59,7 @@ func (l layout) strayChains() []chain {
 		}
 	}
 	strays := chain{nftables.Chain{Name: straysChain}, rules}
-	return []chain{out, strays, forOwn(strays, nil), forGuests(strays, nil)}
+	return []chain{out, strays, forOwn(strays), forGuests(strays, nil)}
 }
 
 // policies accepts what others' rules route by address before ours can.
@@ -112,10 +117,14 @@ func (l layout) outsideChains(knowsSockets bool) []chain {
 			spared = append(spared, accept(fmt.Sprint("from ", p), comesFrom(p)))
 		}
 	}
+	// Every host is in some of these groups, and searches go to the others. The rest carry such things as television.
+	for _, p := range prefixes("224.0.0.0/23", "239.255.255.0/24", "ff02::/16", "ff05::/16") {
+		spared = append(spared, drop(fmt.Sprint("to ", p), goesTo(p)))
+	}
 	for _, p := range prefixes("224.0.0.0/4", "ff00::/8") {
 		spared = append(spared, accept(fmt.Sprint("to ", p), goesTo(p)))
 	}
-	for _, port := range []uint16{67, 68, 546} {
+	for _, port := range []uint16{dhcpServerPort, dhcpClientPort, dhcp6ClientPort} {
 		spared = append(spared, accept(fmt.Sprint("DHCP at port ", port), goesToPort(port)))
 	}
 	outside := chain{nftables.Chain{Name: "from_outside"}, append(spared, drop("the rest"))}
