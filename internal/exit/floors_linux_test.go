@@ -90,7 +90,7 @@ func growFarBuffer(t *testing.T, c *net.TCPConn, n int) {
 
 // burstAfterIdling has a stream give back its large buffer. The destination then uses the
 // window that it was offered, while the client is away and squeeze has taken memory. It
-// returns how many segments were dropped.
+// returns how many segments the exit goes on dropping.
 func burstAfterIdling(t *testing.T, squeeze func(*memory)) uint32 {
 	const warmUp = 8 << 20
 	r := newRig(t, nil)
@@ -118,7 +118,12 @@ func burstAfterIdling(t *testing.T, squeeze func(*memory)) uint32 {
 	squeeze(x.memory)
 	go func() { _, _ = c.Write(make([]byte, warmUp)) }()
 	time.Sleep(3 * time.Second)
-	return tcpInfo(c).Unacked
+	// The first are always dropped, before the exit makes room. If it is slow, their sender waits longer to try again.
+	for end := time.Now().Add(testkit.Patience); ; time.Sleep(20 * time.Millisecond) {
+		if dropped := tcpInfo(c).Unacked; dropped == 0 || time.Now().After(end) {
+			return dropped
+		}
+	}
 }
 
 func TestAnIdleStreamsWindowIsHonouredWhenTheLoansAreOut(t *testing.T) {

@@ -222,7 +222,7 @@ func TestSurvey(t *testing.T) {
 	var survey operator.Survey
 	r.await("the running relays are heard", func() bool {
 		survey = testkit.Must(operator.New(r.Authority)).Survey(context.Background())
-		return strings.Count(survey.String(), " down ") == 2
+		return survey.Answered == 2 && strings.Count(survey.String(), " down ") == 2
 	})
 	for i, want := range []string{"ok", "burned", "frozen", "tls-only", "unreported"} {
 		if got := survey.Relays[i]; got.Looks != want || (got.Load.Carriers == 7) != (i < 4) {

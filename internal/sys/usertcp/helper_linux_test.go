@@ -103,8 +103,11 @@ func TestAnAdoptedConnectionGoesOnWithAKernel(t *testing.T) {
 				}
 				return nil
 			})
-			if end := testkit.Receive(t, ended); !errors.Is(err, errDone) || end != nil || count != first+len(data) {
-				t.Errorf("%d bytes came of %d: %v; the kernel's end saw %v", count, first+len(data), err, end)
+			if !errors.Is(err, errDone) {
+				t.Fatalf("%d bytes came, and reached offset %d: %v; its own side has %+v", count, len(got), err, own.Info())
+			}
+			if end := testkit.Receive(t, ended); end != nil || count != first+len(data) {
+				t.Errorf("%d bytes came of %d; the kernel's end saw %v", count, first+len(data), end)
 			}
 			if early == 0 && !c.ipv6 {
 				t.Error("nothing was handed over behind a hole")
