@@ -9,7 +9,7 @@ None was put back in a form that fails by chance. Where the old form fails, that
 | `TestPolicies`, `chat-saver` | 1.7 MB an hour, for 1.5. | The mean of 100 seeds is 0.97 before that commit, and 1.44 now, with 25 over 1.5. The rise is not traced. | A seed over 1.5 is a known failure, and over 55% of 40 seeds fail. The limit of 1.7 stays. |
 | Two tests of a link to another account | They dropped `P2.resumes` and `P2.streams`. | The product was right. The checker took the new account's session for the old one's end, and was not told of a stop. | They drop nothing. The checker judges the old session by its own events. |
 | Chromium on `hostile` | A download came first. | Few new clients are stranded, [about one in 130](a-machine-that-stalls.md#five-frozen-relays). | It meets a cold client. It starts again, as a known failure, only if 20 s and three dials have reached no relay but those that the middlebox freezes. |
-| The failover trials | A client whose spares were late was given traffic. | [An idle client can stay short of spares](bugs/an-idle-client-that-stalls.md). | That happens only after the test has seen the machine stall, and is a known failure. `TestAnIdleClientFillsItsPool` allows none. The wait for spares has a deadline of its own. |
+| The failover trials | A client whose spares were late was given traffic. | [An idle client can stay short of spares](bugs/an-idle-client-that-stalls.md). | That happens only after the test has seen the machine stall for 100 ms, and is a known failure. `TestAnIdleClientFillsItsPool` allows none. The first 20 s of the wait for spares count against the trial's two minutes. |
 | `TestBothExitsLosePower`, `TestEveryExitDiesAndOneReturns` | They no longer asked for the loss within 15 and 40 s. | The old forms fail every seed, since [silence is no answer](bugs/silence-is-not-an-answer.md). | `TestASessionIsSoonReportedLostWhenItsExitsLosePower` has both, and is expected to fail. |
 | `TestAPrimaryThatWakesTooLateLetsGoOfItsDestinations` | The pause became seven minutes, for one. | The old form demanded the loss of a session that can go on. | `TestAPrimaryThatWakesAfterAMinuteKeepsASessionThatItsStandbyHasLost` has the old fault, and demands that it does. |
 

@@ -45,11 +45,12 @@ func startTrialOf(t *testing.T, profile string, mix load.Mix, cfg testbed.Config
 	bed, client := bedtest.Start(t, profile, cfg)
 	r := &trial{T: t, bed: bed, client: client, user: client.User()}
 	r.user.Overtime = load.DefaultTimeout // for the requests that are under way at the end
-	r.allow(2 * time.Minute)
+	began := time.Now()
+	r.allow(trialTime)
 	r.await(report.StandbyChanged, 1)
 	r.awaitFullPool()
 
-	r.allow(2 * time.Minute)
+	r.allow(trialTime - min(time.Since(began), testkit.Patience)) // spares are later only if they wait for the limit on dials
 	loadCtx, stop := context.WithCancel(r.ctx)
 	var wg sync.WaitGroup
 	wg.Go(func() { r.user.Run(loadCtx, mix, time.Hour, 1) })
@@ -60,6 +61,8 @@ func startTrialOf(t *testing.T, profile string, mix load.Mix, cfg testbed.Config
 	}
 	return r
 }
+
+const trialTime = 2 * time.Minute
 
 // allow sets the deadline of the waits that follow.
 func (r *trial) allow(d time.Duration) {
@@ -72,15 +75,15 @@ func (r *trial) allow(d time.Duration) {
 // was seen to stall, that is a known failure, and the client is given something to carry.
 func (r *trial) awaitFullPool() {
 	r.Helper()
-	const queue = 25 * time.Millisecond // a client that has seen one believes in it down to this
+	const tick, queue = 25 * time.Millisecond, 100 * time.Millisecond // a client takes no shorter delay for a queue
 	full := func() bool { return len(r.events(report.CarrierUp)) >= 4 }
 	began, stall := time.Now(), time.Duration(0)
 	for !full() && (stall < queue || time.Since(began) < testkit.Patience) {
 		if r.ctx.Err() != nil {
 			r.Fatal("the idle client did not fill its pool")
 		}
-		due := time.Now().Add(queue)
-		time.Sleep(queue)
+		due := time.Now().Add(tick)
+		time.Sleep(tick)
 		stall = max(stall, time.Since(due))
 	}
 	if !full() {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/base/testkit"
 )
 
@@ -37,8 +38,12 @@ func TestALastCallReachesACDNThatAloneIsLeft(t *testing.T) { outlastsWithOnlyTLS
 
 func outlastsWithOnlyTLS(t *testing.T, byCDN bool) {
 	testkit.Slow(t)
-	for _, network := range []string{"clean", "clean,block-udp=true"} {
-		for _, d := range []time.Duration{240 * second, 300 * second} {
+	outages := map[string]time.Duration{"clean": 300 * second, "clean,block-udp=true": 300 * second}
+	if byCDN { // TestASlowLastCallGetsPastABlockedCDNWithoutUDP has the other case
+		outages["clean,rtt=900ms"] = 290 * second
+	}
+	for network, longest := range outages {
+		for _, d := range []time.Duration{240 * second, longest} {
 			t.Run(fmt.Sprint(network, " ", d), func(t *testing.T) {
 				seeds(t, network, func(_ *testing.T, w *world) time.Duration {
 					return w.outlasts(w.withCDN(), d, func() {
@@ -55,6 +60,18 @@ func TestASlowLastCallGetsPastABlockedCDNWithoutUDP(t *testing.T) {
 	testkit.KnownIssue(t, `the state is expired|no word of the session`, "on a slow or lossy link, or with two uplinks, a session can expire if both UDP and a CDN are blocked during its outage")
 	w := newWorld(t, "clean,rtt=900ms", 1)
 	w.outlasts(w.withCDN(), 240*second, func() { w.leaveOnlyTLS(false) })
+}
+
+// Each of three SYNs would be answered half of the time.
+func TestALossyLastCallMostlyGetsPastABlockedCDNWithoutUDP(t *testing.T) {
+	testkit.KnownIssue(t, `this seed is unlucky|the story went badly`, "on a lossy link, a session can expire if both UDP and a CDN are blocked during its outage")
+	mostly(t, "lossy", 50, 0.15, func(w *world) bool {
+		w.withCDN()
+		w.fault("blackout for=280s")
+		w.leaveOnlyTLS(false)
+		w.Run(335 * second)
+		return w.count(report.SessionResumed) > 0
+	})
 }
 
 func TestACDNCostsNoOutageItsParkedFlow(t *testing.T) {

@@ -140,6 +140,26 @@ func TestACDNDoesNotTakeTheWholeLastCall(t *testing.T) {
 	}
 }
 
+func TestEachUplinkHasALastTryOfEachSortOfRelay(t *testing.T) {
+	testkit.KnownIssue(t, `the tries over TCP are`, "with two uplinks, a session can expire if both UDP and a CDN are blocked during its outage")
+	for _, kind := range []carrier.Kind{carrier.QUIC, carrier.TLS} {
+		s := newSituation(1, ways.Advice{}, ways.Advice{})
+		s.Directory.Relays()[0].TLSOnly = true
+		s.Routes = map[netip.Addr][]dial.Route{relay(0).Addr(): {{}, {Device: "second"}}}
+		s.History.call, s.History.last = forecast{likeliest: kind.Transport(), mixed: s.mixed()}, s.Now
+		s.Deadline = s.Now + dial.Window + 10*time.Second
+		tries, places := map[slot]bool{}, 0
+		for _, c := range s.slots() {
+			if places += c.places(); c.transport == carrier.TCP && places <= dial.Limit {
+				tries[slot{uplink: c.uplink % 2, cdn: c.cdn}] = true
+			}
+		}
+		if len(tries) != 4 {
+			t.Errorf("after %v, the tries over TCP are %v", kind, tries)
+		}
+	}
+}
+
 func TestAnOutageTriesEveryRelayAtACDNBeforeAnyTwice(t *testing.T) {
 	for luck := range uint64(20) {
 		s, restarted := behindOneCDN(luck, 0)
