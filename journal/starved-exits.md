@@ -91,3 +91,6 @@ The last lost since one seed then flared up again, and a session would be slower
 
 **What is left.** The queue now drains, but the fetches that piled up take two to three minutes to serve, and each waits its turn in it. So `TestStallsEndWithAShortageOfCPU` is still expected to fail.
 With the 0.4 s socket that an exit keeps on Linux, no stall of over 5 s outlasted the shortage by 30 s in four seeds, before or after.
+
+**Two more attempts.** The test now fails only in its run with a socket of 20 s, where a stream stands for 22.6 s. With a wait of two round trips, up to 30 s, one still stood for 8.3 s.
+When the simulated exit dropped what would wait for over a second, the test passed. A real exit on Linux does that already, by the size of its socket, so there was nothing to add to it.

@@ -24,4 +24,27 @@ That is worse than the bug, so those clients keep their parked flow and their on
 **Cost.** In a network with both sorts, a quick link that comes back with only TCP must now have a round trip under 0.95 s, where it was 1.15 s.
 
 **Tests.** `TestALastCallGetsPastABlockedCDNWithoutUDP` was seen to fail without the fix, and `TestACDNCostsNoOutageItsParkedFlow` with the part that was undone.
-`TestALastCallReachesACDNThatAloneIsLeft` keeps the opposite case. `TestASlowLastCallGetsPastABlockedCDNWithoutUDP` is expected to fail.
+`TestALastCallReachesACDNThatAloneIsLeft` keeps the opposite case. `TestASlowLastCallGetsPastABlockedCDNWithoutUDP`, `TestALossyLastCallMostlyGetsPastABlockedCDNWithoutUDP` and `TestEachUplinkHasALastTryOfEachSortOfRelay` are expected to fail.
+
+## A second attempt: leave UDP to the parked flow
+
+Beside a parked flow, a slow or lossy link has four places. We gave two to a dial to the CDN at 4.25 s before the deadline, two to a dial to a plain relay at 9.15 s, and none to UDP.
+That passes the slow link's test. These are the sessions that expired, of 24 seeds, as it is and with the attempt. Every second seed had a change of address.
+
+| Network | Blocked in the outage | 270 s | 297 s | 300 s |
+|---|---|---|---|---|
+| `clean,rtt=900ms` | UDP and the CDN | 24, 0 | 24, 24 | 24, 24 |
+| | UDP | 0, 0 | 0, 0 | 24, 0 |
+| | the CDN | 0, 0 | 0, 23 | 0, 24 |
+| `lossy` | UDP and the CDN | 24, 8 | 24, 16 | 24, 24 |
+| | UDP | 3, 0 | 3, 2 | 13, 3 |
+| | the CDN | 0, 0 | 1, 5 | 1, 11 |
+| | the CDN and the relays in use | 1, 8 | 1, 16 | 1, 24 |
+| `lossy,rtt=400ms` | nothing | 0, 0 | 0, 5 | 0, 7 |
+| | UDP and the CDN | 24, 10 | 24, 20 | 24, 24 |
+| | the CDN and the relays in use | 0, 9 | 0, 20 | 0, 24 |
+
+It was not kept, since it loses sessions with one block or none. The parked flow may not probe while a dial is under way, and its relay may be blocked, so it is no substitute for a dial over UDP.
+The four ways need seven places: two for the parked flow, one for UDP, and two for each dial over TCP that can wait for a slow answer or repeat a lost SYN. Both attempts only chose which to leave out.
+
+The second row shows a margin that has nothing to do with a CDN. With UDP blocked, an outage of 300 s expired all of 4 sessions at a round trip of 900 ms, and none at 700 ms or after 299 s.

@@ -13,6 +13,8 @@
 
 **Cause.** A session that carries almost nothing takes a delay of 100 ms on every carrier for a shared queue (`session/congestion.go`). With two carriers it then dials no more, since a new one would share the queue (`dialer/spare.go`). A stall delays every pong in the same way.
 
-**Not fixed, and no fix was tried.** The rule protects a crowd behind one full link. To tell the two apart, the client would need the kernel's time of each pong's arrival.
+**An attempt.** A client that had seen three of its own pauses in a minute dialled spares whatever the queue. That passes the test, but the rule protects a crowd behind one full link, and a client can stall there too.
+In `TestOverloadDoesNotFeedItself` we stopped each client for 300 ms every 1 to 5 s. On the four networks with 3 s of queue, each made 1.0 to 2.6 dials a minute after the overload, where it had made 0.4 to 0.8.
+One of those crowds no longer recovered, so the change was not kept. To tell a stall from a queue, the client would need the kernel's time of each pong's arrival.
 
 **Test.** `TestAnIdleClientFillsItsPoolOnAMachineThatStalls` is expected to fail.
