@@ -325,6 +325,17 @@ func (w *world) replaceFirst(units ...string) {
 	w.onServer(second, fmt.Sprintf(each, "enable"))
 }
 
+func (w *world) callsThird() bool {
+	return strings.Contains(w.onServer(second, "ss -Htn state established"), "11.22.3.2:")
+}
+
+func (w *world) controlPort(server string) (control string) {
+	for _, found := range regexp.MustCompile(server+`:(\d{5})`).FindAllString(w.onServer(server, "ss -Hltn"), -1) {
+		control = max(control, found)
+	}
+	return control
+}
+
 func TestAServerThatWasDownHearsOfTheExitsThatReplacedTheOthers(t *testing.T) {
 	w := newWorld(t)
 	w.addServer(1, false)
@@ -332,13 +343,8 @@ func TestAServerThatWasDownHearsOfTheExitsThatReplacedTheOthers(t *testing.T) {
 	w.setUp("ada@" + first)
 	w.setUp("ada@" + second)
 	w.replaceFirst("relay@r2", "exit@e3", "exit@e4")
-	testkit.Eventually(t, "it calls the third server", func() bool {
-		return strings.Contains(w.onServer(second, "ss -Htn state established"), "11.22.3.2:")
-	})
-	var control string
-	for _, found := range regexp.MustCompile(second+`:(\d{5})`).FindAllString(w.onServer(second, "ss -Hltn"), -1) {
-		control = max(control, found)
-	}
+	testkit.Eventually(t, "it calls the third server", w.callsThird)
+	control := w.controlPort(second)
 	testkit.Eventually(t, "its port is hidden", func() bool { return w.reaches(site, control) && !w.reaches("11.22.2.1", control) })
 }
 

@@ -26,6 +26,14 @@ func addOtherFirewall(t *testing.T, c chain) {
 }
 
 func TestOnlyARoutersOwnPublicSubnetsAreReachedOutsideTheTunnel(t *testing.T) {
+	expectOnlyOwnSubnets(t, func() {
+		testkit.Check(t, Block())
+		advertise(t, "home", "2001:db8:1::")
+	})
+}
+
+// expectOnlyOwnSubnets calls speak before the client starts, to show that "home" is a LAN.
+func expectOnlyOwnSubnets(t *testing.T, speak func()) {
 	if !isolate(t) {
 		return
 	}
@@ -40,15 +48,14 @@ func TestOnlyARoutersOwnPublicSubnetsAreReachedOutsideTheTunnel(t *testing.T) {
 		ip(t, args)
 	}
 	before := ip(t, "-6 rule")
-	testkit.Check(t, Block())
-	advertise(t, "home", "2001:db8:1::")
+	speak()
 	_, crash := capture(t)
 	for query, want := range map[string]string{
 		"2001:db8:1::2": "home", "2001:db8:1::2 mark 1": "home", "2001:db8:1:10::2": "home",
 		"2001:db8:1::2 ipproto udp dport 53": Device, "3fff::2": Device, "2001:db8:2::2": Device, "198.51.100.2": Device, "198.18.0.2": Device,
 	} {
 		if got := ip(t, "route get "+query); !strings.Contains(got, "dev "+want) {
-			t.Errorf("%s should use %s: %s", query, want, got)
+			t.Errorf("%s should use %s: %v", query, want, strings.Fields(got))
 		}
 	}
 	if uplinks := testkit.Must(interfaces()).uplinks; fmt.Sprint(uplinks) != "[lan office hotel]" {
@@ -407,13 +414,17 @@ func TestWhatAProviderRoutesToTheMachineMakesItsLinkNoLAN(t *testing.T) {
 }
 
 func TestALANWithASecondRouterIsNoUplinkWhileTheLineIsDown(t *testing.T) {
+	expectNoUplinkAtASecondRouter(t, sendThrough)
+}
+
+func expectNoUplinkAtASecondRouter(t *testing.T, speak func(*testing.T, *netns.Namespace)) {
 	if !isolate(t) {
 		return
 	}
 	host := attachBoth(t, "home", 1, true)
 	ip(t, "route add 2001:db8:1:10::/60 via fe80::99 dev home")
 	serve(t)
-	sendThrough(t, host)
+	speak(t, host)
 	awaitRoute(t, "2001:db8:1::2", "home")
 	ip(t, "link del lan")
 	testkit.Eventually(t, "there is no uplink", func() bool { return testkit.Must(interfaces()).uplinks == nil })

@@ -175,16 +175,16 @@ func TestAQuietLANNeedNotWaitForTheNextAdvertisement(t *testing.T) {
 	awaitRoute(t, "2001:db8:1::2", "home")
 }
 
+const silentLAN = "a LAN's public IPv6 subnet that the machine does not advertise gets only replies, until a host there sends through the machine"
+
 func TestASilentLANsPublicSubnetIsReached(t *testing.T) {
-	testkit.KnownIssue(t, `^exit status 1|^the guests have no subnet`, "a LAN's public IPv6 subnet that the machine does not advertise gets only replies, until a host there sends through the machine")
-	if !isolate(t) {
-		return
-	}
-	attachBoth(t, "home", 1, true)
-	capture(t)
-	if !strings.Contains(ip(t, "route get 2001:db8:1::2"), "dev home") {
-		t.Error("the guests have no subnet")
-	}
+	testkit.KnownIssue(t, `^exit status 1|^2001:db8:1:(10:)?:2 (mark 1 )?should use home`, silentLAN)
+	expectOnlyOwnSubnets(t, func() {})
+}
+
+func TestASilentLANWithASecondRouterIsNoUplinkWhileTheLineIsDown(t *testing.T) {
+	testkit.KnownIssue(t, `^exit status 1|^gave up waiting: 2001:db8:1::2 uses home`, silentLAN)
+	expectNoUplinkAtASecondRouter(t, func(*testing.T, *netns.Namespace) {})
 }
 
 func TestASilentLANIsWholeIfItsRouterStartsWithItsLineDown(t *testing.T) {
