@@ -12,3 +12,6 @@ The client's look-ups of direct names did the same.
 **Cost.** If a slow server comes back while a shared question is open, one that joined early can fail where a second round would have been answered. So would it alone.
 
 **Tests.** Both were seen to fail without the fix: `TestWhoJoinsAQuestionWaitsNoLongerThanAlone` (16 s against 8) and `TestWhoJoinsASearchWaitsNoLongerThanAlone` (19 s against 10).
+
+An independent tester of that fix, a model, found the older fault in the proxy's direct names, which Go's resolver merges unseen: `direct-name-shares-old-failure`. Those look-ups are now shared in the same way.
+`TestWhoAsksTheSystemAfterAnOutageDoesNotShareItsFailure` was seen to fail without that.

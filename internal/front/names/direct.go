@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -79,7 +80,19 @@ func (r *Resolver) lookUpShort(ctx context.Context, name string, forGuest bool) 
 	return nil, dnsstub.NotFound(name, false)
 }
 
+// system shares its look-ups, since Go's resolver would merge them unseen.
 func (r *Resolver) system(ctx context.Context, name string) ([]netip.Addr, error) {
+	found := r.share(ctx, name, func(ctx context.Context) (found result) {
+		found.addrs, found.err = r.askSystem(ctx, name)
+		return found
+	})
+	if err := ctx.Err(); found.err != nil && err != nil {
+		return nil, &net.DNSError{UnwrapErr: err, Err: err.Error(), Name: name, IsTimeout: os.IsTimeout(err)}
+	}
+	return slices.Clone(found.addrs), found.err
+}
+
+func (r *Resolver) askSystem(ctx context.Context, name string) ([]netip.Addr, error) {
 	if r.System != nil {
 		return r.System(ctx, name)
 	}
@@ -107,15 +120,12 @@ func (r *Resolver) lookUpWhole(ctx context.Context, name string, forGuest bool) 
 	} else if r.isForSystem(name) {
 		return r.system(ctx, name+".")
 	}
-	began := time.Now()
-	found, joined := r.searchOnce(ctx, name, forGuest)
-	if joined && found.isSilence() { // the server may have come back since that search last asked
-		rest, cancel := context.WithDeadline(ctx, began.Add(max(found.took, r.settings().Timeout)))
-		defer cancel()
-		if again, _ := r.searchOnce(rest, name, forGuest); again.err == nil || rest.Err() == nil {
-			found = again
-		}
-	}
+	settings := r.settings()
+	found := r.share(ctx, fmt.Sprintln(name, forGuest, settings.Servers), func(ctx context.Context) result {
+		s := search{Resolver: r, name: name, timeout: settings.Timeout, passedOn: forGuest}
+		s.ask = s.askForAddresses
+		return s.inTurn(ctx, settings.Servers, maxForwarders)
+	})
 	switch {
 	case found.err != nil:
 		return nil, &net.DNSError{UnwrapErr: found.err, Err: found.err.Error(), Name: name, IsTimeout: found.isSilence()}
@@ -126,15 +136,27 @@ func (r *Resolver) lookUpWhole(ctx context.Context, name string, forGuest bool) 
 	}
 }
 
-// searchOnce has all who want a name at one time share a search. A forwarder cannot merge their probes, and has few places for them.
-func (r *Resolver) searchOnce(ctx context.Context, name string, forGuest bool) (_ result, joined bool) {
-	settings, led := r.settings(), false
-	shared := r.searches.DoChan(fmt.Sprintln(name, forGuest, settings.Servers), func() (any, error) {
-		s := search{Resolver: r, name: name, timeout: settings.Timeout, passedOn: forGuest}
-		s.ask, led = s.askForAddresses, true
+// share has all who want a name at one time share a search. A forwarder cannot merge their probes, and has few places for them.
+// Whoever joined one that met silence searches again, since the server may be back, but waits no longer in all than alone.
+func (r *Resolver) share(ctx context.Context, key string, find func(context.Context) result) result {
+	began := time.Now()
+	found, joined := r.searchOnce(ctx, key, find)
+	if joined && found.isSilence() {
+		rest, cancel := context.WithDeadline(ctx, began.Add(max(found.took, cmp.Or(r.settings().Timeout, dnsstub.UsualTimeout))))
+		defer cancel()
+		if again, _ := r.searchOnce(rest, key, find); again.err == nil || rest.Err() == nil {
+			found = again
+		}
+	}
+	return found
+}
+
+func (r *Resolver) searchOnce(ctx context.Context, key string, find func(context.Context) result) (_ result, joined bool) {
+	led := false
+	shared := r.searches.DoChan(key, func() (any, error) {
 		began := time.Now()
-		found := s.inTurn(context.WithoutCancel(ctx), settings.Servers, maxForwarders)
-		found.took = time.Since(began)
+		found := find(context.WithoutCancel(ctx))
+		found.took, led = time.Since(began), true
 		return found, nil
 	})
 	select {
@@ -167,7 +189,7 @@ type result struct {
 
 func (r result) isSilence() bool {
 	_, isRefusal := errors.AsType[dnsstub.Refusal](r.err)
-	return r.err != nil && !isRefusal
+	return r.err != nil && !isRefusal && !isNotFound(r.err)
 }
 
 // A failure is how a server's latest exchange went wrong. It is zero if that went well.

@@ -2,6 +2,7 @@ package names
 
 import (
 	"context"
+	"net"
 	"net/netip"
 	"os"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"golang.org/x/net/dns/dnsmessage"
+	"golang.org/x/sync/singleflight"
 
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/front/rules"
@@ -124,5 +126,27 @@ func TestWhoJoinsASearchWaitsNoLongerThanAlone(t *testing.T) {
 			t.Errorf("the second waited %v, and the first %v", second, first)
 		}
 		time.Sleep(time.Minute)
+	})
+}
+
+func TestWhoAsksTheSystemAfterAnOutageDoesNotShareItsFailure(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		back := time.Now().Add(time.Second)
+		var merged singleflight.Group // as in Go's resolver
+		r := &Resolver{Rules: &rules.Set{Default: rules.Direct}, System: func(context.Context, string) ([]netip.Addr, error) {
+			_, err, _ := merged.Do("", func() (any, error) {
+				if time.Now().Before(back) {
+					time.Sleep(10 * time.Second)
+					return nil, &net.DNSError{IsTimeout: true}
+				}
+				return nil, nil
+			})
+			return []netip.Addr{netip.MustParseAddr("192.0.2.1")}, err
+		}}
+		go func() { _, _ = r.LookUpDirect(t.Context(), "site.test") }()
+		time.Sleep(3 * time.Second)
+		if _, err := r.LookUpDirect(t.Context(), "site.test"); err != nil {
+			t.Error(err)
+		}
 	})
 }
