@@ -11,13 +11,27 @@ look-ups and all other marked traffic reached the provider while `kill-switch` s
 
 | Other option, not built | Against |
 |---|---|
-| Know them by having no incoming interface | Nor has a packet that a bridge switches, or before Linux 5.5 any other. Containers would lose each other's DNS. |
+| Know them only by having no incoming interface | Nor has a packet that a bridge switches, or before Linux 5.5 any other. Containers would lose each other's DNS. |
 | Ask the kernel whether the source is local | It needs the `nft_fib` module, without which the client could not start. |
 | Clear the mark, so that the packet takes the tunnel | The mark may be what keeps another VPN's packets out of that VPN, or may lead to its private hosts. |
 
 **Cost.** Such packets are dropped, and not tunnelled, as those of a marked socket already were. The firewall has about 45 more rules, and its echo needs 120 KB of a socket's buffer where it needed 90.
-A socket that is bound to an address which the machine gained a moment ago is judged only by the output hook until the guard's next mend.
-A private destination that a mark sends to a gateway which the main table does not use still leaves by it, since that may be another VPN or an office's router.
 
 **Tests.** `TestAPacketThatAMarkRoutesAgainStaysOffTheUplink` was seen to fail without the fix, for both priorities, both families and bound sockets.
 `TestAMarkStillLeadsToAnotherVPNsPrivateHosts` and `TestAMarkThatIsSetLateStopsNoCarrier` hold what must still work.
+
+## What a tester of that fix found
+
+An independent tester, a model, showed these. Each test was seen to fail without its repair.
+
+| How it showed | Repair | Test |
+|---|---|---|
+| A socket bound to a link-local address, or to one of a `local` route, still leaked | On Linux 5.12 or later, a packet with no incoming interface is judged whatever its source, unless it leaves by a bridge | `TestAPacketFromAnUnusualSourceStaysOffTheUplinkToo` |
+| Private destinations still leaked to a second provider whose default route is only in the mark's table | Such a route counts if its link is no tunnel, and has a leased or a public IPv4 address | `TestAMarkSendsNoPrivatePacketToAProviderThatLeasesAnAddress`, `TestAMarkSendsNoPrivatePacketToAProviderThatGaveAPublicAddress` |
+| The fix broke a container's port 853 that is published on the machine's own address | A translated flow may go to that port of a private address, by any link but an uplink | `TestAContainersPublishedPortForDNSOverTLSIsReached` |
+| Look-ups at 127.0.0.1 failed if the firewall turned them to a container, as they did before the fix | The device takes loopback's address, for look-ups alone | `TestALookUpAtAContainersPortOnLoopbackIsAnswered` |
+
+**Cost.** An office on a second link with a leased address now needs routes for its own subnets, or a rule that names them, and not only a default route.
+
+**Still open.** A second provider behind a fixed private address, or at another gateway on the first one's link, has the very settings of an office's router, which must work.
+`TestAMarkSendsNoPrivatePacketToAProviderBehindAFixedPrivateAddress` is expected to fail. An uplink that is a bridge also still takes a rerouted packet whose source is from a `local` route.

@@ -153,6 +153,8 @@ func steer(s *summary, mtu int) error {
 		if err := errors.Join(netlink.LinkSetMTU(link, mtu), netlink.LinkSetUp(link)); err != nil {
 			return err
 		}
+		// For look-ups that another firewall turns from loopback to a container. Nothing else needs it, and it may be read-only.
+		_ = os.WriteFile("/proc/sys/net/ipv4/conf/"+Device+"/route_localnet", []byte("1"), 0)
 	}
 	return eachFamily(func(f family) error { return f.steer(s, link) })
 }

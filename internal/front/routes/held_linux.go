@@ -82,7 +82,7 @@ func makeOwned(socket *netlink.Conn, table *nftables.Table) error {
 // mend follows the machine's interfaces.
 func (h *heldTable) mend(l layout) error {
 	_ = h.socket.SetDeadline(time.Now().Add(checkEvery)) // if it is closed, what follows says so
-	return errors.Join(h.refill(held, slices.Concat(l.chains(), l.nearChains(), l.outsideChains(h.knowsSockets), markingChains(h.knowsSockets), h.extra)), l.withBridgeChains(h.mendBridged))
+	return errors.Join(h.refill(held, slices.Concat(l.chains(), unlistedChains(), l.nearChains(), l.outsideChains(h.knowsSockets), markingChains(h.knowsSockets), h.extra)), l.withBridgeChains(h.mendBridged))
 }
 
 func (h *heldTable) mendBridged(want []chain) error {
@@ -124,7 +124,7 @@ func (h *heldTable) close() error { return h.conn.CloseLasting() }
 func hopLimitChain() chain {
 	restore := func(version byte, field expr.Payload) rule {
 		field.OperationType, field.SourceRegister, field.Base, field.Len = expr.PayloadWrite, 1, expr.PayloadBaseNetworkHeader, 1
-		return accept(fmt.Sprint("family ", version), leavesBy(Device), meta(expr.MetaKeyIIF, 0, 0, 0, 0), meta(expr.MetaKeyNFPROTO, version),
+		return accept(fmt.Sprint("family ", version), leavesBy(Device), isNotForwarded(), meta(expr.MetaKeyNFPROTO, version),
 			[]expr.Any{&expr.Immediate{Register: 1, Data: []byte{hopLimit}}, &field})
 	}
 	return filter("hop_limit", nftables.ChainHookPostrouting, nftables.ChainPolicyAccept, []rule{

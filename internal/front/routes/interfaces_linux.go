@@ -22,7 +22,7 @@ type layout struct {
 	subnets   map[string][]netip.Prefix // of each downlink
 	served    map[string]bool           // see servedChain
 	bridges   []string
-	own       []netip.Addr // the addresses of all but the device, unless they are for one link alone
+	own       []netip.Addr // the addresses of all but the device, unless they are tied to one link
 	// The ports of bridges are split into those that may lead out, and those that lead only to a guest.
 	ports      []port
 	guestPorts []string
@@ -58,7 +58,7 @@ func layoutBy(readRoutes func() (*summary, error), served map[string]bool) (l la
 	}
 	l.routes, l.policies = routes, append(families[0].policies(), families[1].policies()...)
 	l.served, l.subnets = served, map[string][]netip.Prefix{}
-	outward, subnets := routes.uplinks(), map[int][]netip.Prefix{}
+	outward, subnets, fromProvider := routes.uplinks(), map[int][]netip.Prefix{}, map[int]bool{}
 	for _, link := range links {
 		if is := link.Attrs(); served[is.Name] {
 			outward[is.Index] = routes.surelyLeadsOut(is.Index)
@@ -71,10 +71,13 @@ func layoutBy(readRoutes func() (*summary, error), served map[string]bool) (l la
 		if addr.IP.To4() != nil && !isFixed(addr) {
 			outward[addr.LinkIndex] = true
 		}
+		if addr.IP.To4() != nil && (!isFixed(addr) || !isLocal(addrOf(addr.IP))) {
+			fromProvider[addr.LinkIndex] = true
+		}
 		if !addr.IP.IsLinkLocalUnicast() {
 			subnets[addr.LinkIndex] = append(subnets[addr.LinkIndex], prefixOf(addr.IPNet).Masked())
 		}
-		if !addr.IP.IsLinkLocalUnicast() && !isDevices(addr.IP) {
+		if (addr.IP.To4() != nil || !addr.IP.IsLinkLocalUnicast()) && !isDevices(addr.IP) {
 			l.own = append(l.own, addrOf(addr.IP))
 		}
 	}
@@ -86,7 +89,7 @@ func layoutBy(readRoutes func() (*summary, error), served map[string]bool) (l la
 		} else if subnets[is.Index] != nil && is.Flags&net.FlagLoopback == 0 && is.Name != Device {
 			l.downlinks, l.subnets[is.Name] = append(l.downlinks, is.Name), subnets[is.Index]
 		}
-		l.addPrivate(is, subnets[is.Index])
+		l.addPrivate(is, subnets[is.Index], fromProvider[is.Index] && !isTunnel(link))
 		if link.Type() == "bridge" {
 			l.bridges, isBridge[is.Index] = append(l.bridges, is.Name), true
 		}
@@ -118,6 +121,8 @@ func layoutBy(readRoutes func() (*summary, error), served map[string]bool) (l la
 	return l, nil
 }
 
+func isTunnel(link netlink.Link) bool { return link.Type() == "tuntap" || link.Type() == "wireguard" }
+
 func isCard(link netlink.Link) bool {
 	return link.Type() == "device" && link.Attrs().Flags&net.FlagLoopback == 0
 }
@@ -137,8 +142,7 @@ func leadsOnlyHere(namespace int, ours []netlink.Link) bool {
 			return true
 		}
 		is := link.Attrs()
-		ownTunnel := link.Type() == "tuntap" || link.Type() == "wireguard"
-		return is.Flags&net.FlagUp != 0 && is.Flags&net.FlagLoopback == 0 && !ownTunnel && !slices.ContainsFunc(ours, func(our netlink.Link) bool {
+		return is.Flags&net.FlagUp != 0 && is.Flags&net.FlagLoopback == 0 && !isTunnel(link) && !slices.ContainsFunc(ours, func(our netlink.Link) bool {
 			return our.Type() == "veth" && our.Attrs().NetNsID == namespace && our.Attrs().ParentIndex == is.Index
 		})
 	})

@@ -88,14 +88,15 @@ func (l *layout) isRouterAt(link string, addr netlink.Addr) bool {
 	return setting(conf+"all/forwarding") != "0" && (isFixed(addr) || !learns)
 }
 
-func (l *layout) addPrivate(link *netlink.LinkAttrs, subnets []netip.Prefix) {
+// addPrivate takes a default route outside the main table for an office's or another VPN's, unless its link looks like a provider's.
+func (l *layout) addPrivate(link *netlink.LinkAttrs, subnets []netip.Prefix, likeProvider bool) {
 	for _, subnet := range subnets {
 		if !subnet.IsSingleIP() && isPrivate(subnet) {
 			l.near = append(l.near, subnet)
 		}
 	}
-	way, routes := defaultWay{link: link.Name, gateways: l.routes.gateways[link.Index]}, l.routes.toPrivate[link.Index]
-	if way.gateways == nil || len(routes) >= maxListed {
+	way, routes := defaultWay{link: link.Name, gateways: l.routes.gatewaysOf(link.Index)}, l.routes.toPrivate[link.Index]
+	if way.gateways == nil || l.routes.gateways[link.Index] == nil && !likeProvider || len(routes) >= maxListed {
 		return
 	}
 	for _, gateway := range way.gateways {

@@ -21,8 +21,8 @@ import (
 	"larchway.example/larchway/internal/sys/dnsstub"
 )
 
-func addOtherFirewall(t *testing.T, c chain) {
-	testkit.Check(t, replace(new(nftables.Conn), &nftables.Table{Family: nftables.TableFamilyINet, Name: "other"}, []chain{c}))
+func addOtherFirewall(t *testing.T, chains ...chain) {
+	testkit.Check(t, replace(new(nftables.Conn), &nftables.Table{Family: nftables.TableFamilyINet, Name: "other"}, chains))
 }
 
 func TestOnlyARoutersOwnPublicSubnetsAreReachedOutsideTheTunnel(t *testing.T) {

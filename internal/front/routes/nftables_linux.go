@@ -44,6 +44,10 @@ func drop(comment string, matches ...[]expr.Any) rule {
 	return rule{comment, append(slices.Concat(matches...), &expr.Verdict{Kind: expr.VerdictDrop})}
 }
 
+func goBack(comment string, matches ...[]expr.Any) rule {
+	return rule{comment, append(slices.Concat(matches...), &expr.Verdict{Kind: expr.VerdictReturn})}
+}
+
 func jump(comment, to string, matches ...[]expr.Any) rule {
 	return rule{comment, append(slices.Concat(matches...), &expr.Verdict{Kind: expr.VerdictJump, Chain: to})}
 }
@@ -148,6 +152,10 @@ func transport(offset uint32, want ...byte) []expr.Any {
 
 func goesToPort(port uint16) []expr.Any {
 	return transport(2, binary.BigEndian.AppendUint16(nil, port)...)
+}
+
+func avoidsPort(port uint16) []expr.Any {
+	return differs(binary.BigEndian.AppendUint16(nil, port), &expr.Payload{DestRegister: 1, Base: expr.PayloadBaseTransportHeader, Offset: 2, Len: 2})
 }
 
 func comesFromPort(port uint16) []expr.Any {

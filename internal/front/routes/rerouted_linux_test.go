@@ -2,12 +2,18 @@ package routes
 
 import (
 	"encoding/binary"
+	"net"
+	"net/netip"
 	"testing"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
+	"golang.org/x/net/dns/dnsmessage"
+	"golang.org/x/sys/unix"
 
 	"larchway.example/larchway/internal/base/testkit"
+	ft "larchway.example/larchway/internal/front/fronttest"
+	"larchway.example/larchway/internal/sys/dnsstub"
 )
 
 // marking is another firewall's chain that gives the machine's packets a mark, if they have none or if all is set.
@@ -73,4 +79,98 @@ func TestAMarkThatIsSetLateStopsNoCarrier(t *testing.T) {
 		addOtherFirewall(t, c)
 		expect(t, "with a late mark", true, exempt, private...)
 	}
+}
+
+func TestAPacketFromAnUnusualSourceStaysOffTheUplinkToo(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	provider(t)
+	ip(t, "addr add 169.254.7.7/16 dev wan")
+	ip(t, "route add local 192.168.79.0/24 dev lo")
+	ip(t, "route add default via 172.20.9.2 table 100")
+	addOtherFirewall(t, marking(nftables.ChainHookOutput, false))
+	w := tap(t)
+	serve(t)
+	w.during(t, "with an early rule", func() {
+		ip(t, "rule add fwmark 1 table 100 pref 50")
+		for _, from := range []string{"169.254.7.7:0", "192.168.79.5:0"} {
+			sendTo(listenIn(t, nil, from), sites[0], 443, "secret")
+		}
+	})
+}
+
+// expectNoPrivatePacketAtASecondProvider gives the machine an address on a link whose default route is only in a mark's table.
+func expectNoPrivatePacketAtASecondProvider(t *testing.T, address, gateway string) {
+	if !isolate(t) {
+		return
+	}
+	ip(t, "link add second up type veth")
+	ip(t, "addr add dev second "+address)
+	ip(t, "route add default via "+gateway+" table 100")
+	ip(t, "route add 10.30.0.0/16 via "+gateway+" table 100")
+	ip(t, "rule add pref 1001 fwmark 1 table 100")
+	addOtherFirewall(t, marking(nftables.ChainHookOutput, false))
+	serve(t)
+	for to, leaves := range map[string]bool{"10.20.0.5": false, "10.30.0.5": true} {
+		if _, err := listenIn(t, nil, ":0").WriteTo([]byte("x"), &net.UDPAddr{IP: net.ParseIP(to), Port: 631}); (err == nil) != leaves {
+			t.Errorf("a datagram for %s left: %v (%v)", to, !leaves, err)
+		}
+	}
+}
+
+func TestAMarkSendsNoPrivatePacketToAProviderThatLeasesAnAddress(t *testing.T) {
+	expectNoPrivatePacketAtASecondProvider(t, "192.168.8.2/24"+anHour, "192.168.8.1")
+}
+
+func TestAMarkSendsNoPrivatePacketToAProviderThatGaveAPublicAddress(t *testing.T) {
+	expectNoPrivatePacketAtASecondProvider(t, "198.51.100.2/24", "198.51.100.1")
+}
+
+func TestAMarkSendsNoPrivatePacketToAProviderBehindAFixedPrivateAddress(t *testing.T) {
+	testkit.KnownIssue(t, `^exit status 1|^a datagram for 10\.20\.0\.5 left: true`, "with --tun, a mark can send packets for the exit's private network to a second provider whose link looks like an office's")
+	expectNoPrivatePacketAtASecondProvider(t, "192.168.8.2/24", "192.168.8.1")
+}
+
+func TestAContainersPublishedPortForDNSOverTLSIsReached(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	box := attach(t, "box", 1)
+	addOtherFirewall(t, redirecting(map[string]string{"192.168.7.2": "172.20.1.2", "172.20.1.1": "192.168.7.1"}))
+	serve(t)
+	sendUntilHeard(t, listenIn(t, nil, ":0"), "192.168.7.2", dnsOverTLSPort, listenIn(t, box, ":853"))
+	if _, err := listenIn(t, nil, ":0").WriteTo([]byte("x"), &net.UDPAddr{IP: net.ParseIP("172.20.1.1"), Port: dnsOverTLSPort}); err == nil {
+		t.Error("the network's resolver is reached that way too")
+	}
+}
+
+func TestALookUpAtAContainersPortOnLoopbackIsAnswered(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	attach(t, "box", 1)
+	masking := chain{
+		nftables.Chain{Name: "masking", Type: nftables.ChainTypeNAT, Hooknum: nftables.ChainHookPostrouting, Priority: nftables.ChainPriorityNATSource},
+		[]rule{{"masquerade", append(wasRedirected(), &expr.Masq{})}},
+	}
+	addOtherFirewall(t, redirecting(map[string]string{"127.0.0.1": "172.20.1.2"}), masking)
+	serve(t)
+	c := dialFrom(t, nil, "udp", "127.0.0.1:53")
+	ft.Send(t, c, string(testkit.Must(dnsstub.Query("site.test", dnsmessage.TypeA))))
+	_, err := c.Read(make([]byte, 512))
+	testkit.Check(t, err)
+	if _, err := listenIn(t, nil, "127.0.0.1:0").WriteTo([]byte("x"), &net.UDPAddr{IP: net.ParseIP(sites[0]), Port: 443}); err == nil {
+		t.Error("a socket on loopback reaches the Internet")
+	}
+}
+
+// redirecting is another firewall's chain that turns the machine's packets for some IPv4 addresses to others.
+func redirecting(addrs map[string]string) chain {
+	c := chain{Chain: nftables.Chain{Name: "redirecting", Type: nftables.ChainTypeNAT, Hooknum: nftables.ChainHookOutput, Priority: nftables.ChainPriorityNATDest}}
+	for from, to := range addrs {
+		c.rules = append(c.rules, rule{from, append(goesTo(netip.MustParsePrefix(from+"/32")),
+			&expr.Immediate{Register: 1, Data: netip.MustParseAddr(to).AsSlice()}, &expr.NAT{Type: expr.NATTypeDestNAT, Family: unix.NFPROTO_IPV4, RegAddrMin: 1})})
+	}
+	return c
 }

@@ -26,6 +26,7 @@ func (l layout) nearChains() []chain {
 	// The output hook would show the device for a packet that another firewall has since translated to a near address.
 	own := filter("own_near", nftables.ChainHookPostrouting, nftables.ChainPolicyAccept, []rule{
 		drop("DHCP of IPv6, which then asks its link", leavesBy(Device), isProtocol(unix.IPPROTO_UDP), comesFromPort(dhcp6ClientPort), goesToPort(dhcp6ServerPort)),
+		drop("what is not a look-up from loopback", leavesBy(Device), comesFrom(netip.MustParsePrefix("127.0.0.0/8")), avoidsPort(dnsPort)),
 		jump(near.Name, near.Name, leavesBy(Device)),
 	})
 	return []chain{near, own, forGuests(near, leavesBy(Device))}

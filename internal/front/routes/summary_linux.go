@@ -17,8 +17,9 @@ type summary struct {
 	own []netlink.Route // in our table
 	// outward has, for each interface that leads out, the widest route which shows that.
 	outward map[int]netlink.Route
-	// gateways has those of each interface's default routes in the main table. One that is not valid stands for none.
-	gateways map[int][]netip.Addr
+	// gateways has those of each interface's default routes in the main table, and otherGateways
+	// those in other tables. One that is not valid stands for none.
+	gateways, otherGateways map[int][]netip.Addr
 	// toPrivate has each interface's other routes to private addresses, and toGuests
 	// those that may lead to guests with public ones. Each stops at maxListed.
 	toPrivate, toGuests map[int][]netlink.Route
@@ -32,7 +33,7 @@ const maxListed = 256
 func summarize() (*summary, error) {
 	return whole(func() (*summary, error) {
 		s := &summary{outward: map[int]netlink.Route{}, gateways: map[int][]netip.Addr{}, toPrivate: map[int][]netlink.Route{}, toGuests: map[int][]netlink.Route{}}
-		s.withDefault = map[routingTable]bool{}
+		s.withDefault, s.otherGateways = map[routingTable]bool{}, map[int][]netip.Addr{}
 		everyTable := &netlink.Route{Table: unix.RT_TABLE_UNSPEC}
 		return s, netlink.RouteListFilteredIter(netlink.FAMILY_ALL, everyTable, netlink.RT_FILTER_TABLE, func(route netlink.Route) bool {
 			if route.Table == table {
@@ -52,11 +53,13 @@ func (s *summary) add(link int, route netlink.Route) {
 	}
 	if isDefault(route) {
 		s.withDefault[routingTable{route.Family, route.Table}] = true
-	}
-	if isMainDefault(route) {
+		gateways := s.otherGateways
+		if route.Table == unix.RT_TABLE_MAIN {
+			gateways = s.gateways
+		}
 		for _, hop := range append(route.MultiPath, &netlink.NexthopInfo{LinkIndex: route.LinkIndex, Gw: route.Gw}) {
 			if gateway, _ := netip.AddrFromSlice(hop.Gw); hop.LinkIndex == link {
-				s.gateways[link] = append(s.gateways[link], gateway.Unmap())
+				gateways[link] = append(gateways[link], gateway.Unmap())
 			}
 		}
 	}
@@ -86,13 +89,17 @@ func hasGateway(route netlink.Route) bool {
 
 func isDefault(route netlink.Route) bool { return prefixOf(route.Dst).Bits() == 0 }
 
-func isMainDefault(route netlink.Route) bool {
-	return route.Table == unix.RT_TABLE_MAIN && isDefault(route)
+// gatewaysOf returns those of the main table, or if it has none for an interface those of the others.
+func (s *summary) gatewaysOf(link int) []netip.Addr {
+	if s.gateways[link] != nil {
+		return s.gateways[link]
+	}
+	return s.otherGateways[link]
 }
 
 // looksLikeDefault reports whether a route's packets may have the next hop that a default route would give them.
 func (s *summary) looksLikeDefault(link int, route netlink.Route) bool {
-	return s.gateways[link] != nil && hasGateway(route) || slices.Contains(s.gateways[link], netip.Addr{})
+	return s.gatewaysOf(link) != nil && hasGateway(route) || slices.Contains(s.gatewaysOf(link), netip.Addr{})
 }
 
 func leadsToPrivate(route netlink.Route) bool {

@@ -1,15 +1,9 @@
 package routes
 
 import (
-	"fmt"
 	"net"
 	"net/netip"
-	"slices"
 	"testing"
-
-	"github.com/google/nftables"
-	"github.com/google/nftables/expr"
-	"golang.org/x/sys/unix"
 
 	"larchway.example/larchway/internal/base/testkit"
 	ft "larchway.example/larchway/internal/front/fronttest"
@@ -71,17 +65,12 @@ func TestAServiceThatTheFirewallTranslatesToAContainerIsReached(t *testing.T) {
 		return
 	}
 	box := attach(t, "box", 1)
-	service := netip.MustParsePrefix("10.43.0.10/32")
-	addOtherFirewall(t, chain{nftables.Chain{Name: "services", Type: nftables.ChainTypeNAT, Hooknum: nftables.ChainHookOutput, Priority: nftables.ChainPriorityNATDest}, []rule{
-		{"service", slices.Concat(goesTo(service), []expr.Any{
-			&expr.Immediate{Register: 1, Data: []byte{172, 20, 1, 2}}, &expr.NAT{Type: expr.NATTypeDestNAT, Family: unix.NFPROTO_IPV4, RegAddrMin: 1},
-		})},
-	}})
+	addOtherFirewall(t, redirecting(map[string]string{"10.43.0.10": "172.20.1.2"}))
 	var listener net.Listener
 	testkit.Check(t, box.Do(func() (err error) { listener, err = net.Listen("tcp", ":8000"); return err }))
 	defer listener.Close()
 	serve(t)
-	c := dialFrom(t, nil, "tcp", fmt.Sprint(service.Addr(), ":8000"))
+	c := dialFrom(t, nil, "tcp", "10.43.0.10:8000")
 	ft.Send(t, testkit.Must(listener.Accept()), "hello")
 	ft.Expect(t, c, "hello")
 }
