@@ -81,8 +81,10 @@ A device that does not answer has either crashed or is in an outage, and the exi
 So it does not count until it is back, and the newer device is then cut off. The same happens if too few keepers answer in time, or if a client takes so long over its start that its claim lapses.
 
 Nothing links a device's next session to its last. So a device that is asking just as another moves, in a drain or an upgrade, can take that one's place. One of them is then cut off.
-In three runs of the story above, the third device still had four sessions of up to 2.4 s, during upgrades and failovers, and neither of the others lost its place. `TestADeviceKeepsItsPlaceWhileItChangesExits` is expected to fail.
+In three runs of the story above, the third device still had four sessions of up to 2.4 s, during upgrades and failovers, and neither of the others lost its place.
 To have a device that was refused wait longer than a fresh one would not do, since an upgrade forgets who was refused. The Hello would have to name the session that it follows, whose seat would be kept for it for a few seconds.
 
 **Tests.** `TestADeviceTooManyGetsNoSession`, `TestAnApplicationWaitsOnlyForADeviceThatIsSilent`, `TestASeatHoldsOnlyAgainstADeviceTooMany`.
 The first was expected to fail, and allowed no session at all. It now allows one after the 2 s, since a machine that stalls makes the first device silent. The second has a virtual clock, and allows none.
+
+A device now [keeps its place through a short move](bugs/a-place-taken-during-a-move.md).

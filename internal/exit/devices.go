@@ -40,7 +40,9 @@ func (x *Exit) applyForSeat(h openedHello, a fleet.Account) (lost, settled bool)
 		return false, true
 	}
 	apply := func() (lost, settled bool) {
-		return x.env.Fleet.Usage().Apply(a.ID, x.seatFor(h.request.Hello.Session, time.Now()), int(a.Devices))
+		seat := x.seatFor(h.request.Hello.Session, time.Now())
+		seat.WasRefused = h.request.Hello.WasRefused
+		return x.env.Fleet.Usage().Apply(a.ID, seat, int(a.Devices))
 	}
 	if lost, settled = apply(); !settled {
 		x.wg.Go(func() {

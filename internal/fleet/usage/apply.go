@@ -1,6 +1,7 @@
 package usage
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -48,10 +49,12 @@ func (m *Meter) Apply(id fleet.AccountID, s Seat, limit int) (lost, settled bool
 		}
 		first = knownSeat{Seat: s.application(), tick: m.ticks, newest: newest}
 	}
-	awaited := first.takeTurn(claimsAt(s.Since, others), limit-len(rivals), lost)
+	yields := s.WasRefused && !lost && len(rivals) < limit && first.yields(s.Since)
+	awaited := first.takeTurn(claimsAt(s.Since, others), limit-len(rivals), lost || yields)
 	switch waited := time.Duration(s.Since-first.Since) * time.Millisecond; {
 	case lost:
 		settled = waited >= refusalWait
+	case yields, s.Since-first.yielded < SeatWait.Milliseconds() && first.yielded != 0 && m.quorum != nil && !m.quorum(id, first.told):
 	case len(awaited) > 0:
 		settled = waited >= claimLife
 	case waited >= SeatWait:
@@ -59,7 +62,7 @@ func (m *Meter) Apply(id fleet.AccountID, s Seat, limit int) (lost, settled bool
 	case len(rivals) < limit:
 		settled = m.keeps == nil || (first.answered || m.keeps(id)) && (waited >= refusalWait || m.quorum(id, first.told))
 	}
-	first.granted = first.granted || settled && !lost
+	first.granted, first.refused = first.granted || settled && !lost, settled && lost
 	m.fileLocked(id, first)
 	if len(rivals) >= limit {
 		awaited = append(awaited, rivals...)
@@ -68,6 +71,12 @@ func (m *Meter) Apply(id fleet.AccountID, s Seat, limit int) (lost, settled bool
 		m.askExit(awaited[i].Exit, id) // it would take seconds to hear through the keepers
 	}
 	return lost && settled, settled
+}
+
+// yields reports whether an application must still leave a free place to the device that had it, which may only be changing exits.
+func (a *knownSeat) yields(now int64) bool {
+	a.yielded = cmp.Or(a.yielded, now)
+	return !a.granted && now-a.yielded < (SeatWait-refusalWait).Milliseconds() // the rest is for its claim to be heard
 }
 
 // claimsAt returns the applications among some seats whose sessions may be about to start.

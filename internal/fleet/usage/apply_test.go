@@ -169,15 +169,60 @@ func TestAnApplicationThatCameToNothingHoldsUpNobodyForLong(t *testing.T) {
 	}
 }
 
-func TestADeviceKeepsItsPlaceWhileItChangesExits(t *testing.T) {
-	testkit.KnownIssue(t, `had been refused took it`, "a device beyond an account's limit can be served while another is offline or changing exits")
-	var m Meter
+func TestADeviceKeepsItsPlaceWhileItChangesExits(t *testing.T) { expectAPlaceKeptFor(t, time.Second) }
+
+func TestADeviceKeepsItsPlaceThoughItIsSlowToChangeExits(t *testing.T) {
+	testkit.KnownIssue(t, `had been refused took it`, "a device beyond an account's limit can be served while another is offline, or slow to change exits")
+	expectAPlaceKeptFor(t, 3*time.Second)
+}
+
+func meterWithAPlaceJustLeft() *Meter {
+	m := new(Meter)
 	m.Sit(ada.ID, Seat{ID: 2, Since: 1000, Until: 30000})
 	m.Apply(ada.ID, Seat{ID: 4, Since: 5000}, 1)
 	m.Apply(ada.ID, Seat{ID: 4, Since: 5000 + refusalWait.Milliseconds()}, 1)
 	m.Sit(ada.ID, Seat{ID: 2, Since: 1000, Until: 30000, Vacant: true}) // its exit has told it to leave
-	if lost, settled := m.Apply(ada.ID, Seat{ID: 4, Since: 9000}, 1); settled && !lost {
+	return m
+}
+
+func expectAPlaceKeptFor(t *testing.T, move time.Duration) {
+	m, now := meterWithAPlaceJustLeft(), int64(9000)
+	for ; now < 9000+move.Milliseconds(); now += 10 {
+		if lost, settled := m.Apply(ada.ID, Seat{ID: 4, Since: now, WasRefused: true}, 1); settled && !lost {
+			t.Error("a device that had been refused took it")
+			return
+		}
+	}
+	if lost, settled := m.Apply(ada.ID, Seat{ID: 6, Since: now}, 1); lost || !settled {
+		t.Errorf("for its next session, lost is %t, and settled %t", lost, settled)
+	}
+}
+
+func TestADeviceKeepsItsPlaceThoughItLeavesBeforeItHasAnswered(t *testing.T) {
+	var m Meter
+	m.Sit(ada.ID, Seat{ID: 2, Since: 1000})
+	m.Apply(ada.ID, Seat{ID: 4, Since: 5000, WasRefused: true}, 1)
+	m.Sit(ada.ID, Seat{ID: 2, Since: 1000, Vacant: true})
+	if lost, settled := m.Apply(ada.ID, Seat{ID: 4, Since: 5100, WasRefused: true}, 1); settled && !lost {
 		t.Error("a device that had been refused took it")
+	}
+}
+
+func TestAnApplicationThatWasRefusedHereHidesNoLaterOneElsewhere(t *testing.T) {
+	m, next := meterWithAPlaceJustLeft(), Seat{ID: 6, Since: 9000}
+	m.hearSeats(Seats{ada.ID: {Seat{ID: 4, Since: 12000, Exit: 2}.application()}}, fromItsExit)
+	if _, until := next.Contest(m.Sit(ada.ID, next), 1); until < 12000 {
+		t.Error("the session here is not asked to answer it")
+	}
+}
+
+func TestADeviceThatWasRefusedGetsAPlaceThatStaysFree(t *testing.T) {
+	m := meterWithAPlaceJustLeft()
+	m.Apply(ada.ID, Seat{ID: 4, Since: 9000, WasRefused: true}, 1)
+	for range 2 {
+		if lost, settled := m.Apply(ada.ID, Seat{ID: 4, Since: 9000 + SeatWait.Milliseconds(), WasRefused: true}, 1); lost || !settled {
+			t.Errorf("lost is %t, and settled %t", lost, settled)
+		}
 	}
 }
 

@@ -33,6 +33,8 @@ type Seat struct {
 	Vacant bool `json:"vacant,omitempty"`
 	// Claims marks an application that has been granted, or may be at any moment.
 	Claims bool `json:"claims,omitempty"`
+	// WasRefused is for Apply, and says that the client has had no session since it was last refused.
+	WasRefused bool `json:"-"`
 }
 
 // Before reports whether s is the older.
@@ -79,10 +81,11 @@ type knownSeat struct {
 	distance distance
 	tick     int
 	// The rest is for an application at this exit.
-	answered bool  // by a keeper that knows the account's seats
-	newest   int64 // the latest Since among its rivals
-	granted  bool
-	told     []fleet.NodeID // the exits that have answered it as it is now
+	answered         bool  // by a keeper that knows the account's seats
+	newest           int64 // the latest Since among its rivals
+	granted, refused bool
+	yielded          int64          // when it began to wait for a device that may be changing exits, or zero
+	told             []fleet.NodeID // the exits that have answered it as it is now
 }
 
 // Sit notes or renews the seat of a session at this exit, and returns the account's others. The caller
@@ -119,7 +122,8 @@ func (m *Meter) noteSeatsLocked(id fleet.AccountID, d distance, seats ...Seat) (
 	known := m.seats.get(id)
 	for _, s := range seats {
 		old, had := known[s.ID]
-		if had && old.distance >= d || !had && (len(known) < maxSeats || d == ownSeat) {
+		askedElsewhere := old.refused && s.Since > old.Since // the sessions here must answer that application too
+		if had && (old.distance >= d || askedElsewhere) || !had && (len(known) < maxSeats || d == ownSeat) {
 			put(&known, s.ID, knownSeat{Seat: s, distance: d, tick: m.ticks})
 			m.seats.set(id, known)
 			news = news || old.Seat != s

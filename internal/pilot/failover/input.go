@@ -29,6 +29,7 @@ func (s owner) Hello(exit uint16, intent join.Intent) ([32]byte, join.Hello, boo
 	if s.search != nil {
 		h.FinalsFrom = s.search.candidate(exit).finalsFrom()
 	}
+	h.WasRefused = intent == join.Start && s.m.refusal != ""
 	h.Ballot = s.m.host.Ballot()
 	key, ok := s.m.dir.Key(exit)
 	return key, h, ok
