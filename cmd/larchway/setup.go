@@ -261,7 +261,7 @@ func isAiling(health string) bool {
 
 // accepts reports whether a node's health lets the run go on. An upgrade may be the cure of a fault.
 func (r *setupRun) accepts(health string) bool {
-	return health == operator.HealthOK || health == operator.HealthFull || r.upgrade && isAiling(health)
+	return health == operator.HealthOK || health == operator.HealthFull || health == operator.HealthDraining || r.upgrade && isAiling(health)
 }
 
 func (r *setupRun) awaitNodes(cmd *cobra.Command) error {

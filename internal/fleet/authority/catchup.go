@@ -82,24 +82,32 @@ func (a *Authority) catchUpNodes(claims []ledger.Claim, news *News) error {
 	return a.LogNodes()
 }
 
-// settle makes each of the folder's nodes what its row says. Of the rows with one id the oldest counts, and it returns the claims of the others.
+// settle makes each of the folder's nodes what its row says. Of the rows with one id the oldest counts.
+// It takes in those that continue it, and settle returns the claims of the others.
 func (a *Authority) settle(news *News) (others []ledger.Claim, err error) {
 	err = a.update(func(tx *logdb.Tx) error {
-		rows, seen := maps.Collect(tx.Rows(entry.Nodes)), map[fleet.NodeID]bool{}
-		var entries []*Node
+		rows, oldest := maps.Collect(tx.Rows(entry.Nodes)), map[fleet.NodeID]*loggedNode{}
+		var ids []fleet.NodeID
 		for _, born := range slices.Sorted(maps.Keys(rows)) {
 			l, err := a.readNode(born, rows[born])
 			if err != nil {
 				return err
 			}
-			if seen[l.ID] {
-				if l.key() != [32]byte{} {
-					others = append(others, ledger.ClaimOf(l.Record, l.key()))
+			switch first := oldest[l.ID]; {
+			case first == nil:
+				oldest[l.ID], ids = l, append(ids, l.ID)
+			case l.continues(first):
+				a.write(tx, entry.Nodes, []entry.Row{{Key: first.Born, Cells: rows[born]}})
+				if oldest[l.ID], err = a.readNode(first.Born, tx.Row(entry.Nodes, first.Born)); err != nil {
+					return err
 				}
-				continue
+			case l.key() != [32]byte{}:
+				others = append(others, ledger.ClaimOf(l.Record, l.key()))
 			}
-			seen[l.ID] = true
-			if n, err := a.adopt(l, news); err != nil {
+		}
+		var entries []*Node
+		for _, id := range ids {
+			if n, err := a.adopt(oldest[id], news); err != nil {
 				return err
 			} else if n != nil {
 				entries = append(entries, n)
@@ -109,6 +117,13 @@ func (a *Authority) settle(news *News) (others []ledger.Claim, err error) {
 		return cmp.Or(tx.Err(), a.commit(entries...))
 	})
 	return others, err
+}
+
+// continues reports whether l is the same node as first, and has been changed since it began.
+// A folder that recovers a node from a file does not know when that was born, and so begins another row.
+func (l *loggedNode) continues(first *loggedNode) bool {
+	settings := l.settingsRecord()
+	return l.Seed != nil && bytes.Equal(l.Seed, first.Seed) && !l.Unsure && settings != nil && settings.Revision > l.Born
 }
 
 // adopt returns the folder's next entry for a node, or nil if the last says the same as the log.

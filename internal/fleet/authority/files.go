@@ -210,6 +210,9 @@ func (a *Authority) Recover(path string) error {
 			n.Settings, n.Edited = unedited, false
 		}
 	}
+	if latest { // to sign them again would outrank any later ones that the fleet has
+		n.takeSettings(a.settingsIn(file))
+	}
 	if n.State == fleet.Retired { // a list may still have it under this name and address
 		n.Name, n.Addr, n.Unsure = file.Name, file.Addr(), false
 		return a.commit(n)
@@ -232,6 +235,18 @@ func (a *Authority) Recover(path string) error {
 		}
 	}
 	return a.commit(n)
+}
+
+// settingsIn returns the claim of a file's own signed settings, if it has any.
+func (a *Authority) settingsIn(file *nodefile.Node) (claims []ledger.Claim) {
+	for _, r := range file.Records() {
+		if r.Settings != nil && r.Settings.Node == file.ID {
+			if _, err := a.PublicKey().VerifyRecord(r.Signed); err == nil {
+				claims = append(claims, ledger.ClaimOf(r, file.Key))
+			}
+		}
+	}
+	return claims
 }
 
 // lastLearned returns the latest of n's entries whose record the folder did not sign, or else n.
