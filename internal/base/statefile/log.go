@@ -67,7 +67,12 @@ func (l Log) Read(each func(entry []byte) error) error {
 func parseLine(line []byte) (entry []byte, whole bool) {
 	line = bytes.TrimSuffix(line, []byte("\n"))
 	entry = line[min(checksumLen, len(line)):]
-	return entry, bytes.HasPrefix(line, appendChecksum(make([]byte, 0, checksumLen), entry))
+	isSummed := func() bool { return bytes.HasPrefix(line, appendChecksum(make([]byte, 0, checksumLen), entry)) }
+	if isSummed() {
+		return entry, true
+	}
+	entry = bytes.TrimSuffix(entry, []byte("\r")) // as git or an editor adds on Windows
+	return entry, isSummed()
 }
 
 // Append adds entries, which must hold no newline. After a crash the log may

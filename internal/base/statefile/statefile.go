@@ -5,6 +5,7 @@
 package statefile
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -14,6 +15,8 @@ import (
 	"path/filepath"
 	"runtime"
 	"syscall"
+
+	"larchway.example/larchway/internal/base/textfile"
 )
 
 var (
@@ -22,6 +25,9 @@ var (
 	// ErrVersion marks a file in a format that the caller does not read.
 	ErrVersion = errors.New("unsupported format version")
 )
+
+// maxMarked is in mebibytes.
+const maxMarked = 16
 
 type envelope struct {
 	Version int             `json:"version"`
@@ -87,6 +93,10 @@ func Load(path string, version int, v any) error {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return err
+	}
+	if !bytes.HasPrefix(data, []byte("{")) { // an editor may have given a key's or a monitor's file a byte-order mark
+		text, _ := textfile.ReadAll(bytes.NewReader(data), maxMarked) // any other text is damaged
+		data = []byte(text)
 	}
 	var e envelope
 	if err := json.Unmarshal(data, &e); err != nil || e.Version == 0 {

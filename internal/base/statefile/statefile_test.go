@@ -95,6 +95,23 @@ func TestAWholeLastLineNeedsNoNewline(t *testing.T) {
 	}
 }
 
+func TestFilesThatWindowsHasRewrittenAreRead(t *testing.T) {
+	l := Log{filepath.Join(t.TempDir(), "log"), 1}
+	testkit.Check(t, l.Append([]byte("one")))
+	testkit.Check(t, Write(l.Path, []byte(strings.ReplaceAll(string(testkit.Must(os.ReadFile(l.Path))), "\n", "\r\n"))))
+	testkit.Check(t, l.Append([]byte("two\r")))
+	if got, err := readAll(l); err != nil || !slices.Equal(got, []string{"one", "two\r"}) {
+		t.Errorf("a log with CRLF gives %q, %v", got, err)
+	}
+	const text = `{"version":1,"data":7}`
+	for _, marked := range []string{"\ufeff" + text, "\xff\xfe" + strings.Join(strings.Split(text, ""), "\x00") + "\x00"} {
+		testkit.Check(t, Write(l.Path, []byte(marked)))
+		if n := 0; Load(l.Path, 1, &n) != nil || n != 7 {
+			t.Errorf("%q is not read", marked)
+		}
+	}
+}
+
 func TestLogNamesTheDamagedLine(t *testing.T) {
 	l := Log{filepath.Join(t.TempDir(), "log"), 1}
 	testkit.Check(t, l.Replace([]byte("one"), []byte("two"), []byte("three")))
