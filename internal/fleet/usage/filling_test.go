@@ -2,12 +2,15 @@ package usage
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/usage/sheet"
 )
 
 func TestAKeeperVouchesForNoSumThatItHasYetToBeGiven(t *testing.T) {
@@ -178,6 +181,33 @@ func TestTheLastKeeperVouchesAfterAPauseInWhichNothingWasCounted(t *testing.T) {
 		settle()
 		if _, whole := last.SumOf(ada.ID); !whole {
 			r.Error("it does not vouch")
+		}
+	})
+}
+
+func TestAKeeperVouchesForNoSumWhileTheMonthTurns(t *testing.T) {
+	withFleet(t, 1, func(r *rig) {
+		e := r.exit(1)
+		e.Count(ada.ID, 1000, 0)
+		settle()
+		e.stop()
+		defer e.Abandon()
+		january := e.today.Load().period
+		time.Sleep(time.Until(january.To.Time()))
+
+		slow := &e.holdings[sheet.ShardOf(ada.ID)].mu // which holds up the recount, as a disk would
+		slow.Lock()
+		go e.advance()
+		for e.today.Load().period == january {
+			runtime.Gosched()
+		}
+		if sum, whole := e.SumOf(ada.ID); whole || sum != (Sum{Total: 1000}) {
+			r.Errorf("during the recount it has %+v, and vouches: %v", sum, whole)
+		}
+		slow.Unlock()
+		synctest.Wait()
+		if sum, whole := e.SumOf(ada.ID); !whole || sum != (Sum{Total: 1000}) {
+			r.Errorf("afterwards it has %+v, and vouches: %v", sum, whole)
 		}
 	})
 }

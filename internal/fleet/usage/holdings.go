@@ -68,7 +68,8 @@ func (s Sum) Charged(a fleet.Account, month sheet.Hour) uint64 {
 // SumOf returns an account's bytes in the sheets that this exit holds, and whether it vouches that there are no more.
 func (k *Keeper) SumOf(id fleet.AccountID) (_ Sum, whole bool) {
 	s := sheet.ShardOf(id)
-	return k.holdings[s].sums.get(id, k.today.Load().period), k.vouches(s)
+	sum, current := k.holdings[s].sums.get(id, k.today.Load().period)
+	return sum, current && k.vouches(s)
 }
 
 // sums has each account's Sum, over all the sheets of a holding.
@@ -78,13 +79,14 @@ type sums struct {
 	bytes  map[fleet.AccountID]Sum
 }
 
-func (s *sums) get(id fleet.AccountID, period sheet.Period) Sum {
+// get knows only the total until the sums have been worked out for the period.
+func (s *sums) get(id fleet.AccountID, period sheet.Period) (_ Sum, current bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.period != period {
-		return Sum{}
+		return Sum{Total: s.bytes[id].Total}, false
 	}
-	return s.bytes[id]
+	return s.bytes[id], true
 }
 
 // apply adds differences, which wrap around if they are negative.

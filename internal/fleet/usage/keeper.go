@@ -142,7 +142,8 @@ func Open(config Config) (*Keeper, error) {
 	k.followCalendar()
 	k.inherit(earlier)
 	k.held = func(id fleet.AccountID) Sum {
-		return k.holdings[sheet.ShardOf(id)].sums.get(id, k.today.Load().period)
+		sum, _ := k.holdings[sheet.ShardOf(id)].sums.get(id, k.today.Load().period)
+		return sum
 	}
 	k.ask = func(id fleet.AccountID) {
 		for _, p := range k.view.Load().reach(sheet.ShardOf(id)) {

@@ -118,7 +118,7 @@ func (k *Keeper) Serve(caller fleet.NodeID, r *Request) (*Reply, error) {
 		k.holdings[s].mu.Unlock()
 	}
 	for _, id := range r.Ask {
-		sum := k.holdings[sheet.ShardOf(id)].sums.get(id, period)
+		sum, _ := k.holdings[sheet.ShardOf(id)].sums.get(id, period)
 		reply.Used, reply.Totals = append(reply.Used, sum.Period), append(reply.Totals, sum.Total)
 	}
 	k.hearSeats(r.Seats, fromItsExit)
