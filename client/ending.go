@@ -287,17 +287,15 @@ func (c *Conn) watchOrphanLocked() {
 	if c.delivered {
 		wait = max(linger-time.Since(c.deliveredAt), time.Second) // its end may be on the way
 	}
-	before := c.stream.Passed()
+	before, _ := c.stream.Headway()
 	c.orphan = time.AfterFunc(wait, func() {
 		now := c.client.lock()
 		defer c.client.unlock(now)
-		switch confirmed, _ := c.stream.Confirmed(); {
+		switch n, known := c.stream.Headway(); {
 		case c.ended:
 		case c.lingers():
 			c.releaseLocked(now)
-		case before == c.written && confirmed < before: // the exit has it all, and with no standby shows no progress
-			c.watchOrphanLocked()
-		case c.stream.Passed() == before:
+		case known && n == before:
 			c.abortLocked(now, session.ReasonTimeout)
 		default:
 			c.watchOrphanLocked()
@@ -366,6 +364,17 @@ func (c *Conn) Passed() (n uint64) {
 		n = c.stream.Passed()
 	}
 	return n
+}
+
+// Headway returns a count that grows whenever the upload gets any further, beyond the exit too. It is no
+// offset. known is false while an exit with no standby has it all, and has not said what becomes of it.
+func (c *Conn) Headway() (n uint64, known bool) {
+	c.client.mu.Lock()
+	defer c.client.mu.Unlock()
+	if c.stream == nil {
+		return 0, true
+	}
+	return c.stream.Headway()
 }
 
 // Done returns a channel that is closed once the stream is reset, or has ended

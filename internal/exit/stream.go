@@ -324,6 +324,8 @@ func (st *stream) Progress(d egress.Delivery) {
 func (st *stream) progress(now session.Time, d egress.Delivery) {
 	if st.record(d); d.End {
 		st.core.Finish(now)
+	} else {
+		st.core.Taken(d.Bytes)
 	}
 }
 

@@ -144,7 +144,8 @@ func (x *Exit) sweep() {
 			s.releaseEmptied()
 			s.countEarlyReports()
 			closing := x.memory.pressure() >= admission.StayWide && s.core.CloseWhole(now)
-			if due := s.tendCopy(now); s.reviewAccount(now) || due || closing || len(s.flows) < flows {
+			telling := s.core.TellTaken(now)
+			if due := s.tendCopy(now); s.reviewAccount(now) || due || closing || telling || len(s.flows) < flows {
 				s.flush(now)
 			}
 		case e.ledger.Forgettable(now, keep):

@@ -158,14 +158,22 @@ func (p *Pair) EndUpload() {
 // awaitOrphan waits for the upload of an application that has closed, for as long as it moves.
 func (p *Pair) awaitOrphan() (stalled bool) {
 	for {
-		before := p.passed()
+		before, _ := p.headway()
 		patience, cancel := context.WithTimeout(p.ctx, orphanTimeout)
 		stalled = errors.Is(p.far.WaitDelivered(patience), context.DeadlineExceeded)
-		hidden := before == p.sent.Load() && p.far.Confirmed() < before // the exit has it all, and no standby
-		if cancel(); !stalled || p.passed() == before && !hidden {
+		cancel()
+		if n, known := p.headway(); !stalled || known && n == before {
 			return stalled
 		}
 	}
+}
+
+// headway is that of a *client.Conn.
+func (p *Pair) headway() (n uint64, known bool) {
+	if far, ok := p.far.(interface{ Headway() (uint64, bool) }); ok {
+		return far.Headway()
+	}
+	return p.far.Confirmed(), true
 }
 
 // DeliverUpload ends the upload, and reports whether every byte of it arrives. A

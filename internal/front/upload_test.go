@@ -52,6 +52,7 @@ func (unprotected) Write(p []byte) (int, error)      { return len(p), nil }
 func (unprotected) SetWriteDeadline(time.Time) error { return nil }
 func (unprotected) Confirmed() uint64                { return 0 }
 func (unprotected) Passed() uint64                   { return 1 }
+func (unprotected) Headway() (uint64, bool)          { return 1, false }
 
 func TestACancelledDownloadSoonStopsWithNoStandby(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -106,6 +107,24 @@ func TestAClosedUploadThatTheExitHoldsIsNotGivenUpWithNoStandby(t *testing.T) {
 		defer time.AfterFunc(time.Hour, p.Abort).Stop()
 		if p.EndUpload(); time.Since(began) < time.Hour {
 			t.Errorf("it was given up after %v, though its destination may be reading", time.Since(began))
+		}
+	})
+}
+
+// A toldCrawl is a crawl with no standby, whose exit says what the destination has taken.
+type toldCrawl struct{ unprotected }
+
+func (c toldCrawl) Headway() (uint64, bool) { return c.crawl.Confirmed(), true }
+
+func TestAClosedUploadIsGivenUpOnceItStandsWithNoStandby(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		p := front.Join(context.Background(), closedApp{}, toldCrawl{unprotected{crawl{began: began}}})
+		_, _ = p.Up().Write([]byte("?"))
+		defer time.AfterFunc(3*time.Hour, p.Abort).Stop()
+		p.EndUpload()
+		if stood := time.Since(began) - time.Hour; stood < 15*time.Minute || stood > 30*time.Minute {
+			t.Errorf("it was given up %v after its last byte", stood)
 		}
 	})
 }

@@ -6,6 +6,53 @@ package session
 // ask for them again. A stream that has ended has no other use for credit.
 const finishedCredit = 1 << 61
 
+// takenCredit plus an offset, as the credit of an exit's Window, says that the exit has the whole upload, and
+// that the destination has acknowledged so much of it. With no standby, nothing else shows that it still moves.
+const takenCredit = 1 << 60
+
+// taken is what takenCredit says of a stream.
+type taken struct {
+	offset uint64
+	stated bool // the exit has begun to say so
+
+	// At the exit.
+	waited bool // TellTaken has found the upload there before
+	moved  bool // since it was last stated
+}
+
+// Taken notes that the destination's TCP has acknowledged offset bytes. Only the exit calls it.
+func (st *Stream) Taken(offset uint64) { st.taken.offset, st.taken.moved = offset, true }
+
+// TellTaken is for an exit to call every few seconds, and reports whether there is something to send.
+// An upload that is delivered before the next call costs no frame.
+func (s *Session) TellTaken(now Time) (some bool) {
+	if s.now = now; !s.unprotected {
+		return false
+	}
+	for _, st := range s.sortedStreams() {
+		if t := &st.taken; st.holdsWholeUpload() {
+			if t.waited && (t.moved || !t.stated) {
+				t.stated, t.moved, some = true, false, true
+				st.raiseWindow(false)
+			}
+			t.waited = true
+		}
+	}
+	return some
+}
+
+func (st *Stream) holdsWholeUpload() bool {
+	return st.s.config.Role == Exit && st.in.Whole() && st.window.confirmed <= st.in.Contiguous() && !st.finished && st.cut == nil
+}
+
+// Headway returns a count that grows whenever the upload gets any further. known is false while
+// an exit that has it all, and no standby, has not said what becomes of it. Earlier releases never do.
+func (st *Stream) Headway() (n uint64, known bool) {
+	passed := st.Passed()
+	confirmed, _ := st.out.Confirmed()
+	return passed + max(confirmed, st.taken.offset), st.taken.stated || passed < st.out.Written() || confirmed == passed
+}
+
 // Finish tells the client that the destination's TCP has acknowledged every
 // byte of the upload, and its FIN. Only the exit calls it.
 func (st *Stream) Finish(now Time) {

@@ -30,6 +30,7 @@ type Stream struct {
 	forgotten   bool
 	cut         *cut // set once either end has reset it
 
+	taken         taken
 	finished      bool // see Finish
 	toldDelivered bool // client: StreamDelivered has been queued
 	whole         bool // client: so has StreamWhole

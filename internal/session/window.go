@@ -155,6 +155,8 @@ func (st *Stream) windowFrame() wire.Window {
 	f := wire.Window{Stream: uint64(st.id), Version: w.signal.version, Confirmed: w.confirmed, Credit: w.offered}
 	if st.s.config.Role == Exit && st.finished && w.confirmed <= st.in.Contiguous() {
 		f.Credit = finishedCredit
+	} else if st.taken.stated && st.holdsWholeUpload() {
+		f.Credit = takenCredit + st.taken.offset
 	}
 	return f
 }
@@ -173,6 +175,9 @@ func (s *Session) handleWindow(f wire.Window) error {
 		st.out.Release()
 	} else {
 		st.out.SetCredit(f.Credit)
+	}
+	if s.config.Role == Client && f.Credit >= takenCredit && f.Credit < finishedCredit {
+		st.taken = taken{offset: f.Credit - takenCredit, stated: true}
 	}
 	s.turns.add(st)
 	st.wakeWriter()
