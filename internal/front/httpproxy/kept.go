@@ -20,12 +20,20 @@ type closes struct {
 	afterUploads *rate.Limiter
 	// The first kept stream to a server rests for trial, which outlasts a server that closes after each answer without
 	// saying so. It ends after idle, which is shorter than any common server's limit on an idle connection.
-	// It takes no request after its life, so that it holds up no exit that is draining.
+	// It takes no request after its life, so that it holds up no exit that is draining. In that time
+	// afterUploads allows about as many closes as a client has streams.
 	trial, idle, life time.Duration
 }
 
 func newCloses() closes {
-	return closes{afterFetches: rate.NewLimiter(50, 500), afterUploads: rate.NewLimiter(100, 2000), trial: 500 * time.Millisecond, idle: time.Second, life: 5 * time.Second}
+	return closes{afterFetches: rate.NewLimiter(50, 500), afterUploads: rate.NewLimiter(100, 2000), trial: 500 * time.Millisecond, idle: time.Second, life: 20 * time.Second}
+}
+
+// owe counts a stream that is to be closed, though that is beyond the rate. Others are then kept for longer.
+func (c *closes) owe() {
+	if c.afterUploads.Tokens() > -float64(c.afterUploads.Burst()) {
+		c.afterUploads.Reserve()
+	}
 }
 
 // maxKept is how many destinations one connection keeps streams to.
@@ -59,6 +67,9 @@ func (ks kept) resume(x *exchange) bool {
 
 // keep takes the stream of x, which has ended whole.
 func (ks kept) keep(x *exchange) {
+	if !x.resumed {
+		x.closes.owe()
+	}
 	k := ks.place(x.to)
 	if k.idle != nil {
 		x.finish()
