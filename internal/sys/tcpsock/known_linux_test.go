@@ -11,7 +11,7 @@ import (
 )
 
 func TestCutCountsWhatAPeerReadBeforeItFellSilent(t *testing.T) {
-	testkit.KnownIssue(t, `it counts 0 bytes`, "down_delivered can be too low for a program off loopback that resets or falls silent")
+	testkit.KnownIssue(t, `it counts 0 bytes`, "down_delivered can be too low for a program on another machine that falls silent")
 	testkit.NeedTCPFilters(t)
 	c, peer := pair(t)
 	dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET}}
@@ -23,5 +23,12 @@ func TestCutCountsWhatAPeerReadBeforeItFellSilent(t *testing.T) {
 	testkit.Must(io.CopyN(io.Discard, peer, 1000))
 	if n := c.Cut(); n != 1000 {
 		t.Errorf("it counts %d bytes of the 1000 that were read", n)
+	}
+}
+
+func TestCutCountsWhatARemotePeerReadBeforeItsReset(t *testing.T) {
+	testkit.KnownIssue(t, `it counts 0 bytes`, "down_delivered can be too low for a program on another machine that resets")
+	if n := cutAfterAReset(t, "192.0.2.2"); n != 100 {
+		t.Errorf("it counts %d bytes of the 100 that were read", n)
 	}
 }

@@ -286,16 +286,21 @@ func (c *Conn) Cut() (received uint64) {
 		k, err := c.kernelState()
 		return err != nil || !k.inFlight || !k.silent && time.Since(began) > cutGrace
 	})
-	// A reset acknowledges nothing, but on loopback all that was sent before it had arrived.
-	peer, _ := c.RemoteAddr().(*net.TCPAddr)
+	// A reset acknowledges nothing, but within one machine all that was sent before it had arrived.
 	p, _ := c.Progress()
-	if k, _ := c.kernelState(); Exact() && k.closed && !k.resending && peer != nil && peer.IP.IsLoopback() {
+	if k, _ := c.kernelState(); Exact() && k.closed && !k.resending && c.overLoopback() {
 		if c.PeerEnded() { // the last write may have caused the reset
 			return max(p.Acked, min(k.sent, c.readable.Load()))
 		}
 		return k.sent
 	}
 	return p.Acked
+}
+
+func (c *Conn) overLoopback() bool {
+	peer, _ := c.RemoteAddr().(*net.TCPAddr)
+	own, _ := c.LocalAddr().(*net.TCPAddr)
+	return peer != nil && own != nil && (peer.IP.IsLoopback() || peer.IP.Equal(own.IP))
 }
 
 // await polls, since the kernel signals no acknowledgement.
