@@ -22,12 +22,16 @@ import (
 
 // paired returns a program's connection, and the Pair that serves it, for the test to drive.
 func paired(t *testing.T) (*net.TCPConn, *front.Conn, *front.Pair) {
+	return pairedAs(t, func(c *front.Conn) front.App { return c })
+}
+
+func pairedAs(t *testing.T, wrap func(*front.Conn) front.App) (*net.TCPConn, *front.Conn, *front.Pair) {
 	accepted, left := make(chan *front.Conn, 1), make(chan struct{})
 	c := ft.Dial(t, ft.Serve(t, func(_ context.Context, c *front.Conn) { accepted <- c; <-left }))
 	t.Cleanup(func() { close(left) })
 	app := testkit.Receive(t, accepted)
 	far := testkit.Must(new(ft.Network).Dial(t.Context(), dest.Addr{Port: ft.Serve(t, ft.Echo)}))
-	p := front.Join(context.Background(), app, far)
+	p := front.Join(context.Background(), wrap(app), far)
 	t.Cleanup(p.Leave)
 	return c, app, p
 }
@@ -41,6 +45,10 @@ func needSockDiag(t *testing.T, c net.Conn) {
 func TestAGreetingDoesNotCostAClosedUploadWhatItsKernelHolds(t *testing.T) {
 	c, app, p := paired(t)
 	needSockDiag(t, c)
+	greetAClosedUpload(t, c, app, p)
+}
+
+func greetAClosedUpload(t *testing.T, c net.Conn, app *front.Conn, p *front.Pair) {
 	var sent int
 	for sent == 0 {
 		testkit.Check(t, c.SetDeadline(time.Now().Add(200*time.Millisecond)))
@@ -73,6 +81,10 @@ func TestAMessageLeavesTheKernelOfAProgramThatIgnoresAGreeting(t *testing.T) {
 func TestAResetWaitsUntilADownloadHasBeenRead(t *testing.T) {
 	c, _, p := paired(t)
 	needSockDiag(t, c)
+	cutAHalfReadDownload(t, c, p)
+}
+
+func cutAHalfReadDownload(t *testing.T, c net.Conn, p *front.Pair) {
 	testkit.Must(p.Down().Write(make([]byte, 30_000)))
 	testkit.Must(io.CopyN(io.Discard, c, 20_000))
 	cut := make(chan struct{})

@@ -2,7 +2,11 @@
 // answers, and only about the caller's network namespace.
 package sockdiag
 
-import "net"
+import (
+	"net"
+	"net/netip"
+	"slices"
+)
 
 // A Socket is what the kernel says of one.
 type Socket struct {
@@ -26,5 +30,17 @@ func Peer(c Connection) (s Socket, ok bool) {
 	if from == nil || to == nil {
 		return s, false
 	}
-	return TCP(from.AddrPort(), to.AddrPort())
+	if s, ok = TCP(from.AddrPort(), to.AddrPort()); ok || from.IP.Equal(to.IP) {
+		return s, ok
+	}
+	// A program of this machine sends from the address that it calls. A NAT here, such as Docker's, may give it another.
+	if s, ok = TCP(netip.AddrPortFrom(to.AddrPort().Addr(), from.AddrPort().Port()), to.AddrPort()); ok && isOwn(from.IP) {
+		return s, true
+	}
+	return Socket{}, false
+}
+
+func isOwn(ip net.IP) bool {
+	addrs, _ := net.InterfaceAddrs() // with none, nothing is found
+	return slices.ContainsFunc(addrs, func(a net.Addr) bool { subnet, ok := a.(*net.IPNet); return ok && subnet.IP.Equal(ip) })
 }

@@ -1,0 +1,50 @@
+package sockdiag
+
+import (
+	"net"
+	"os/exec"
+	"testing"
+
+	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/lab/netns"
+)
+
+// Docker masquerades whatever comes from its bridge's address, even if it stays on the machine.
+func TestAPeerIsFoundBehindTheMachinesOwnNAT(t *testing.T) {
+	if _, err := exec.LookPath("nft"); err != nil {
+		t.Skip(err)
+	}
+	machine, err := netns.New()
+	if err != nil {
+		t.Skip(err)
+	}
+	defer netns.Close(machine)
+	testkit.Check(t, machine.IP("link set lo up\naddr add 172.17.0.1/32 dev lo\naddr add 192.0.2.1/32 dev lo\n"))
+	const rules = "table ip nat { chain out { type nat hook postrouting priority 100; ip saddr 172.17.0.1 snat to 192.0.2.1; }; }"
+	if err := machine.Do(exec.Command("nft", rules).Run); err != nil {
+		t.Skip("this kernel has no NAT:", err)
+	}
+	testkit.Check(t, machine.Do(func() error {
+		l := testkit.Must(net.Listen("tcp", "172.17.0.1:0"))
+		defer l.Close()
+		program := testkit.Must(net.Dial("tcp", l.Addr().String()))
+		defer program.Close()
+		c := testkit.Must(l.Accept())
+		defer c.Close()
+		if _, ok := Peer(c); !ok {
+			t.Errorf("the socket at %v is not found as %v", program.LocalAddr(), c.RemoteAddr())
+		}
+		stranger := samePort{c, &net.TCPAddr{IP: net.IPv4(192, 0, 2, 9), Port: c.RemoteAddr().(*net.TCPAddr).Port}}
+		if _, ok := Peer(stranger); ok {
+			t.Error("it is taken for another machine's, which has the same port")
+		}
+		return nil
+	}))
+}
+
+type samePort struct {
+	Connection
+	from net.Addr
+}
+
+func (c samePort) RemoteAddr() net.Addr { return c.from }
