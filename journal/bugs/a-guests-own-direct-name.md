@@ -1,6 +1,6 @@
 # A guest passed the firewall by a name with a direct rule
 
-**Found by** an independent tester of the fixes of LANs, a model.
+**Found by** an independent tester of the fixes of LANs, a model. **It is fixed in part.**
 
 **How it showed.** A router forbade its guests a private host beyond its uplink, such as the modem. With `--direct ir`, a guest reached it by any name under `.ir` that had that address.
 Writing the test showed the same for a link-local address under `--tunnel-only`, with no rule at all.
@@ -17,6 +17,7 @@ Writing the test showed the same for a link-local address under `--tunnel-only`,
 
 **Cost.** Guests lose a private host whose name is covered only by a public suffix, a keyword or a regular expression. A rule for its site or its address brings it back.
 
-**Tests.** `TestANameThatAnybodyCanHaveLeadsNoGuestPastTheFirewall` failed without the fix. `TestAGuestReachesAPrivateHostThatARuleNames` and `TestOnlyAChosenNameLeadsAGuestToAPrivateHost` hold what must still work.
+**Still open.** The firewall does not see a private host under a site that a rule names. If that site lets anybody choose addresses, as nip.io does, that is any host (`TestARuleForASiteLeadsNoGuestPastTheFirewall`).
+[An attempt at that](a-guests-firewall-sees-the-host.md) was undone.
 
-A name whose site has a rule needed [a further fix](a-guests-firewall-sees-the-host.md).
+**Tests.** `TestANameThatAnybodyCanHaveLeadsNoGuestPastTheFirewall` failed without the fix. `TestAGuestReachesAPrivateHostThatARuleNames` and `TestOnlyAChosenNameLeadsAGuestToAPrivateHost` hold what must still work.

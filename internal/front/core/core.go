@@ -81,7 +81,7 @@ func (c *Core) OpenDevice(ctx context.Context, sys system.System, config *client
 		c.config.Log.Printf("after a restart, programs will have to look their names up again: %v", err)
 	}
 	if gateway, ok := sys.(Gateway); ok {
-		c.names.Bypass, c.names.LANs, c.names.Firewall = gateway, gateway, gateway
+		c.names.Bypass, c.names.LANs = gateway, gateway
 		c.names.KeepPlace(config.StateDir)
 		c.names.Withhold(gateway.OwnSubnets()...)
 	} else {
@@ -106,7 +106,7 @@ func both(first, second control) control {
 func (c *Core) Attach(to *client.Client) {
 	direct := front.Direct{Control: front.SpareDescriptors, Permit: c.router.Permit, LookUp: c.names.LookUpDirect}
 	if c.system != nil {
-		direct.Control, direct.Permit, direct.LookUp = both(direct.Control, c.system.Protect), c.permit, c.lookUp
+		direct.Control, direct.Permit = both(direct.Control, c.system.Protect), c.permit
 	}
 	if c.config.Guard != nil {
 		direct = c.config.Guard(direct)
@@ -142,17 +142,10 @@ func (c *Core) permit(ctx context.Context, to dest.Addr, addr netip.Addr) error 
 	case device.ForGuest(ctx) && c.names.Bypass.IsOwn(addr):
 		return errOwnMachine
 	case device.ForGuest(ctx) && c.names.LANs != nil && to.Name == "" && c.names.LANs.IsNear(addr),
-		device.ForGuest(ctx) && to.Name != "" && (c.names.KeepsFromGuests(to.Name, addr) || c.names.IsUnseen(ctx, to.Name, addr)):
+		device.ForGuest(ctx) && to.Name != "" && c.names.KeepsFromGuests(to.Name, addr):
 		return cmp.Or(c.router.Permit(ctx, to, addr), errNear)
 	}
 	return c.router.Permit(ctx, to, addr)
-}
-
-func (c *Core) lookUp(ctx context.Context, name string) ([]netip.Addr, error) {
-	if device.ForGuest(ctx) {
-		return c.names.LookUpForGuest(ctx, name)
-	}
-	return c.names.LookUpDirect(ctx, name)
 }
 
 // Serve carries the device's traffic until ctx ends, when it returns nil, or the device fails.

@@ -17,7 +17,6 @@ type Gateway interface {
 	system.System
 	names.Bypass
 	names.LANs
-	names.Firewall
 	OwnSubnets() []netip.Prefix
 	// SubnetChanges has a value whenever those may have changed.
 	SubnetChanges() <-chan struct{}

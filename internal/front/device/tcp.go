@@ -2,7 +2,6 @@ package device
 
 import (
 	"context"
-	"errors"
 	"net/netip"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 	"larchway.example/larchway/client"
 	"larchway.example/larchway/internal/base/dest"
 	"larchway.example/larchway/internal/front"
-	"larchway.example/larchway/internal/front/names"
 )
 
 // Only a keep-alive shows that an application's kernel has forgotten a closed
@@ -48,7 +46,7 @@ func (s *Server) serveTCP(ctx context.Context, r *tcp.ForwarderRequest) {
 		r.Complete(false) // an application falls back to IPv4 only if this does not open
 	default:
 		if far, err := s.dial(ctx, dst); err != nil {
-			r.Complete(!errors.Is(err, names.ErrResend))
+			r.Complete(true)
 		} else if !s.accept(r, func(app *conn) { front.Splice(ctx, app, far) }) {
 			_ = far.Abort()
 		}

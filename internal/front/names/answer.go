@@ -157,9 +157,7 @@ func (r *Resolver) answerItself(q *question, read reading, guest bool) Verdict {
 			}
 			return q.reply(dnsmessage.RCodeNameError)
 		case mayBeNear:
-			if addrs = r.nearOnes(q.name, found.addrs); addrs == nil && r.Firewall != nil && len(found.addrs) > 0 {
-				r.show(r.standIns.assign(q.name), q.name, r.deciding(q.name, found.addrs))
-			}
+			addrs = r.nearOnes(q.name, found.addrs)
 		case wantsReal && q.forIPv4() && !slices.ContainsFunc(found.addrs, r.mayMislead):
 			addrs = found.addrs
 		}

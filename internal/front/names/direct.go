@@ -31,7 +31,7 @@ const (
 // it leaves out the spellings that a rule tunnels or blocks, and the addresses by which the host would escape such a rule.
 func (r *Resolver) LookUpDirect(ctx context.Context, name string) ([]netip.Addr, error) {
 	lookUp := r.lookUpShort
-	if spellingOf(ctx, name).standIn.IsValid() {
+	if wasStandIn(ctx, name) {
 		lookUp = r.lookUpAsked
 	}
 	addrs, err := lookUp(ctx, name, false)

@@ -51,8 +51,6 @@ type Resolver struct {
 	Bypass Bypass
 	// LANs is set on a machine that may forward for other hosts.
 	LANs LANs
-	// Firewall is that machine's, and needs LANs and Bypass.
-	Firewall Firewall
 
 	standIns standIns
 	guesses  guesses

@@ -86,7 +86,7 @@ func (r *Resolver) isReachedByAddress(addr netip.Addr) bool {
 }
 
 // KeepsFromGuests reports whether the client must not dial an address of a direct name for a guest, which would get past the machine's
-// firewall. A private host whose address leads to the exit has no other way, so it may be dialled if the user has chosen its name.
+// firewall. A private host whose address leads to the exit has no other way, so it is dialled if the user has chosen its name.
 func (r *Resolver) KeepsFromGuests(name string, addr netip.Addr) bool {
 	return r.LANs != nil && (r.isReachedByAddress(addr) || !isPublic(addr) && r.mayBeAnybodys(name))
 }

@@ -39,27 +39,10 @@ type translator struct {
 
 type standInKey struct{}
 
-// A spelling is how an application last gave a name. It is zero if it gave the name itself.
-type spelling struct {
-	standIn netip.Addr
-	shown   netip.Addr // what the machine's firewall saw in its place, if the packet was a guest's
-}
-
-func (r *Resolver) spell(given dest.Addr) (s spelling) {
-	if IsStandIn(given.IP) {
-		if s.standIn = given.IP; r.Firewall != nil {
-			s.shown, _ = r.Firewall.Shown(given.IP)
-		}
-	}
-	return s
-}
-
-// spellingOf returns that of the application which dials or sends with ctx.
-func spellingOf(ctx context.Context, name string) (s spelling) {
-	if of, ok := ctx.Value(standInKey{}).(func(string) spelling); ok {
-		s = of(name)
-	}
-	return s
+// wasStandIn reports whether the application that dials or sends with ctx gave a stand-in for a name.
+func wasStandIn(ctx context.Context, name string) bool {
+	was, ok := ctx.Value(standInKey{}).(func(string) bool)
+	return ok && was(name)
 }
 
 func (n translator) Dial(ctx context.Context, given dest.Addr) (front.Stream, error) {
@@ -67,13 +50,12 @@ func (n translator) Dial(ctx context.Context, given dest.Addr) (front.Stream, er
 	if !ok {
 		return nil, errUnknownStandIn
 	}
-	s := n.names.spell(given)
-	return n.inner.Dial(context.WithValue(ctx, standInKey{}, func(string) spelling { return s }), to)
+	return n.inner.Dial(context.WithValue(ctx, standInKey{}, func(string) bool { return to != given }), to)
 }
 
 func (n translator) Associate(ctx context.Context, receive front.Receiver) (front.Association, error) {
 	a := &namedAssociation{names: n.names}
-	ctx = context.WithValue(ctx, standInKey{}, a.spellingOf)
+	ctx = context.WithValue(ctx, standInKey{}, a.hadStandIn)
 	far, err := n.inner.Associate(ctx, func(from dest.Addr, p []byte) {
 		if !IsStandIn(from.IP) { // or it is forged, to pose as a name
 			receive(a.sourceOf(from), p)
@@ -90,8 +72,8 @@ type namedAssociation struct {
 	front.Association
 	names *Resolver
 
-	mu        sync.Mutex
-	spellings recent.Map[string, spelling]
+	mu       sync.Mutex
+	standIns recent.Map[string, netip.Addr] // not valid for a name that was last sent to as such
 }
 
 func (a *namedAssociation) Send(given dest.Addr, p []byte) {
@@ -103,23 +85,21 @@ func (a *namedAssociation) Send(given dest.Addr, p []byte) {
 		a.names.standIns.noteDatagram(to)
 	}
 	if to.Name != "" {
-		s := a.names.spell(given)
 		a.mu.Lock()
-		a.spellings.Put(to.Name, s, keptPeers)
+		a.standIns.Put(to.Name, given.IP, keptPeers)
 		a.mu.Unlock()
 	}
 	a.Association.Send(to, p)
 }
 
-func (a *namedAssociation) spellingOf(name string) spelling {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	s, _ := a.spellings.Get(name)
-	return s
+func (a *namedAssociation) hadStandIn(name string) bool {
+	return a.sourceOf(dest.Addr{Name: name}).Name == ""
 }
 
 func (a *namedAssociation) sourceOf(from dest.Addr) dest.Addr {
-	if addr := a.spellingOf(from.Name).standIn; addr.IsValid() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if addr, _ := a.standIns.Get(from.Name); addr.IsValid() {
 		return dest.Addr{IP: addr, Port: from.Port}
 	}
 	return from

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log"
-	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -36,7 +35,6 @@ type Guard struct {
 	refusals  refusals
 	former    formerSubnets
 	solicited solicitations
-	showing   showing
 	latest    atomic.Pointer[layout]
 
 	changed chan struct{}
@@ -51,7 +49,6 @@ func (g *Guard) start(fd int) error {
 	ctx, stop := context.WithCancel(context.Background())
 	g.stop, g.changed, g.former = stop, make(chan struct{}, 1), formerSubnets{}
 	g.checked, g.solicited = make(chan struct{}, 1), solicitations{}
-	g.showing.hosts, g.closers = map[netip.Addr]shownHost{}, append(g.closers, g.showing.close)
 	if err := errors.Join(
 		g.listen(unix.NETLINK_NETFILTER, unix.NFNLGRP_NFTABLES),
 		g.listen(unix.NETLINK_ROUTE, unix.RTNLGRP_LINK, unix.RTNLGRP_IPV4_NETCONF, unix.RTNLGRP_IPV6_NETCONF,
@@ -197,7 +194,7 @@ func (g *Guard) watch(ctx context.Context) {
 		notify(g.checked)
 		l, err := layoutBy(g.routes.get, servedLinks())
 		if err == nil {
-			err = errors.Join(g.block(l), g.steer(l), g.showing.hideUnused())
+			err = errors.Join(g.block(l), g.steer(l))
 			for _, lan := range g.solicited.due(l.possibleLANs) {
 				_ = solicit(lan.own.Addr()) // the next advertisement comes all the same
 				g.signal()

@@ -30,24 +30,14 @@ type heldTable struct {
 
 var held = &nftables.Table{Family: nftables.TableFamilyINet, Name: "larchway_held"}
 
-// ownTable makes an empty table that goes with a new socket.
-func ownTable(table *nftables.Table) (*heldTable, error) {
-	h := new(heldTable)
-	keep := func(socket *netlink.Conn) error { h.socket = socket; return makeOwned(socket, table) }
+func holdTable(l layout, extra ...chain) (*heldTable, error) {
+	h := &heldTable{extra: extra}
+	keep := func(socket *netlink.Conn) error { h.socket = socket; return makeOwned(socket, held) }
 	var err error
 	if h.conn, err = nftables.New(nftables.AsLasting(), nftables.WithSockOptions(widen, keep)); err != nil {
 		return nil, fmt.Errorf("a table that no other program can flush needs Linux 5.12: %w", err)
 	}
 	_ = h.socket.SetDeadline(time.Now().Add(checkEvery))
-	return h, nil
-}
-
-func holdTable(l layout, extra ...chain) (*heldTable, error) {
-	h, err := ownTable(held)
-	if err != nil {
-		return nil, err
-	}
-	h.extra = extra
 	h.knowsSockets = h.refill(held, []chain{{nftables.Chain{Name: "trial"}, []rule{accept("sockets", isForAnotherProgram())}}}) == nil
 	if err := h.mend(l); err != nil {
 		return nil, errors.Join(err, h.close())

@@ -73,12 +73,6 @@ func (h *Host) HasGuests() bool { return h.Guard.HasGuests() }
 // IsNear calls [Guard.IsNear].
 func (h *Host) IsNear(addr netip.Addr) bool { return h.Guard.IsNear(addr) }
 
-// Show calls [Guard.Show].
-func (h *Host) Show(standIn netip.Addr, addrs []netip.Addr) { h.Guard.Show(standIn, addrs) }
-
-// Shown calls [Guard.Shown].
-func (h *Host) Shown(standIn netip.Addr) (netip.Addr, bool) { return h.Guard.Shown(standIn) }
-
 // Meant calls [Meant].
 func (*Host) Meant(seen netip.AddrPort) netip.AddrPort { return Meant(seen) }
 

@@ -52,12 +52,6 @@ func (*Guard) HasGuests() bool { return false }
 // IsNear is always false on this system.
 func (*Guard) IsNear(netip.Addr) bool { return false }
 
-// Show does nothing on this system.
-func (*Guard) Show(netip.Addr, []netip.Addr) {}
-
-// Shown is always false on this system.
-func (*Guard) Shown(netip.Addr) (netip.Addr, bool) { return netip.Addr{}, false }
-
 // Meant returns what it is given on this system.
 func Meant(seen netip.AddrPort) netip.AddrPort { return seen }
 
