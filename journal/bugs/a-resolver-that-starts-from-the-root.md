@@ -1,15 +1,15 @@
-# Under `--tun`, a recursive resolver found nothing
+# Under `--tun`, a recursive resolver finds nothing
 
-**Found by** an independent tester of the clients, a model: `tun-recursive-resolver-finds-nothing`.
+**Found by** an independent tester of the clients, a model: `tun-recursive-resolver-finds-nothing`. **It is open.**
 
 **How it showed.** Once unbound had started under `--tun`, every look-up failed.
 
-**Cause.** It first asks for the root's servers, and the client refused that question.
+**Cause.** It first asks for the root's servers, and the client refuses that question.
 
-**Fix.** The client names one. It answers the queries for that server as it does all others.
+**An attempt, undone.** The client named one, and the tester's case passed. But that server's address was then a stand-in. After the client had stopped, unbound went on sending its queries to it in the clear for about 15 s,
+which marks a user (`tun-stop-leaves-resolver-a-stand-in-root`, by a tester of the fix, a model). To give that name its real address was not built. It would not help a resolver that validates DNSSEC, as unbound usually does.
 
-Trying that with a direct name showed a leak, which needs only a forwarder that knows its upstream by name. The upstream then has a stand-in, and the client sent its own query to that address outside the tunnel, which marks a user. It now refuses to.
+**A leak that the attempt showed, and which is fixed.** It needs only a forwarder that knows its upstream by name. The upstream then has a stand-in, and the client sent its own query for a direct name to that address outside the tunnel.
+It now refuses to. Such names are still not found.
 
-**Still open.** Behind such a resolver no direct name is found, since there is no upstream to ask (`TestADirectNameIsFoundThoughTheUpstreamIsKnownByName`). One that validates DNSSEC refuses all stand-ins.
-
-**Tests.** `TestARecursiveResolverIsToldOfARootServer` and `TestAnUpstreamThatIsAStandInIsNotAskedOutside` were seen to fail without their fixes.
+**Tests.** `TestAnUpstreamThatIsAStandInIsNotAskedOutside` was seen to fail without that fix. `TestARecursiveResolverIsToldOfARootServer` and `TestADirectNameIsFoundThoughTheUpstreamIsKnownByName` are expected to fail.

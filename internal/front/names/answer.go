@@ -103,8 +103,6 @@ func (r *Resolver) Answer(message []byte, dst netip.AddrPort, guest bool) Verdic
 		return Verdict{Reply: q.reply(dnsmessage.RCodeNameError)}
 	case q.forAddresses() && (hasRule || r.tunnelsOnlySome() || !resolver.IsValid() || read.suspects != nil):
 		return r.answerItself(&q, read, guest)
-	case !resolver.IsValid() && q.name == "" && q.asked[0].Type == dnsmessage.TypeNS: // a recursive resolver asks nothing until it has this
-		return Verdict{Reply: q.reply(dnsmessage.RCodeSuccess, &dnsmessage.NSResource{NS: dnsmessage.MustNewName("a.root-servers.net.")})}
 	case !resolver.IsValid(), action == rules.Direct && isLocal(q.name):
 		return Verdict{Reply: q.reply(dnsmessage.RCodeNotImplemented)}
 	}

@@ -294,6 +294,7 @@ func TestAnUpstreamThatIsAStandInIsNotAskedOutside(t *testing.T) {
 }
 
 func TestARecursiveResolverIsToldOfARootServer(t *testing.T) {
+	testkit.KnownIssue(t, `^the answer is RCodeNotImplemented`, "with --tun, a resolver that starts from the root servers finds no name")
 	var m dnsmessage.Message
 	priming := dnsmessage.Message{Questions: []dnsmessage.Question{{Name: dnsmessage.MustNewName("."), Type: dnsmessage.TypeNS, Class: dnsmessage.ClassINET}}}
 	testkit.Check(t, m.Unpack(replyTo(t, new(Resolver), testkit.Must(priming.Pack()), router, false)))
@@ -303,7 +304,7 @@ func TestARecursiveResolverIsToldOfARootServer(t *testing.T) {
 }
 
 func TestADirectNameIsFoundThoughTheUpstreamIsKnownByName(t *testing.T) {
-	testkit.KnownIssue(t, `^bank\.test is at \[\], .*stand-in`, "with --tun, direct names are not found if the machine's resolver starts from the root, or knows its upstream only by name")
+	testkit.KnownIssue(t, `^bank\.test is at \[\], .*stand-in`, "with --tun, direct names are not found if the machine's resolver knows its upstream only by name")
 	c, upstream := capture(t, testkit.Patience), serve(t, own, at(1))
 	c.Bypass = &waryMachine{t: t}
 	byName := netip.AddrPortFrom(c.standIns.assign("localhost"), upstream.Port())
