@@ -20,10 +20,13 @@
 
 **Cause.** Datagrams from public addresses are kept from the machine's programs, but all multicast was spared. That included the groups that every host is in, by which any open UDP port is reached.
 
-**Fix.** Those groups, and the ones that searches use, are no longer spared: `224.0.0.0/23`, `239.255.255.0/24`, `ff02::/16` and `ff05::/16`.
+**Fix.** Those groups, and the ones that searches use, are no longer spared: `224.0.0.0/24`, `239.255.255.0/24`, `ff02::/16` and `ff05::c`.
 
 To drop all multicast was not built, since a provider's television comes that way. Nor was dropping replies to the uplink's subnet, since a neighbour can give any source.
 
 **Cost.** mDNS from a neighbour's public IPv6 address is lost, and so is RIP on an uplink with public addresses. While a program has joined some other group, a datagram for that group can still draw a reply.
 
 **Test.** `TestAPublicNeighboursSearchReachesNoProgram` was seen to fail without the fix, for four groups.
+
+A tester of that fix, a model, found that the machine's own programs no longer heard each other's searches, which come back by the uplink: `tun-own-multicast-not-heard`. The machine's own addresses are now spared.
+`TestTheMachinesProgramsHearEachOthersSearches` was seen to fail without that. The first fix also dropped the groups of NTP and PTP, which draw no reply.

@@ -209,7 +209,7 @@ func TestACrashLetsNoAccountUseUpAServersPorts(t *testing.T) {
 			}
 			c.run(before, load)
 			c.restart()
-			if c.run(restFor+quietFor, load); refused > 0 {
+			if c.run(2*restFor, load); refused > 0 {
 				t.Errorf("%d flows of another account got no port", refused)
 			}
 		})

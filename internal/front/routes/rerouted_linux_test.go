@@ -40,18 +40,23 @@ func TestAPacketThatAMarkRoutesAgainStaysOffTheUplink(t *testing.T) {
 	ip(t, "route add default via 2001:db8:9::2 table 100")
 	addOtherFirewall(t, marking(nftables.ChainHookOutput, false))
 	w := tap(t)
-	serve(t)
+	_, client := serve(t)
+	send := func() {
+		for _, from := range []string{":0", "172.20.9.1:0", "[2001:db8:9::1]:0"} {
+			c := listenIn(t, nil, from)
+			sendTo(c, "172.20.9.2", dnsPort, "secret")
+			for _, site := range sites {
+				sendTo(c, site, 443, "secret")
+			}
+		}
+	}
 	for _, rank := range []string{"1001", "50"} {
 		w.during(t, "with a rule at "+rank, func() {
 			ip(t, "rule add fwmark 1 table 100 pref "+rank)
 			ip(t, "-6 rule add fwmark 1 table 100 pref "+rank)
-			for _, from := range []string{":0", "172.20.9.1:0", "[2001:db8:9::1]:0"} {
-				c := listenIn(t, nil, from)
-				sendTo(c, "172.20.9.2", dnsPort, "secret")
-				for _, site := range sites {
-					sendTo(c, site, 443, "secret")
-				}
-			}
+			send()
+			awaitMend(t, client.(crasher).guard)
+			send()
 		})
 	}
 }
@@ -173,4 +178,37 @@ func redirecting(addrs map[string]string) chain {
 			&expr.Immediate{Register: 1, Data: netip.MustParseAddr(to).AsSlice()}, &expr.NAT{Type: expr.NATTypeDestNAT, Family: unix.NFPROTO_IPV4, RegAddrMin: 1})})
 	}
 	return c
+}
+
+func TestAPrivatePacketStaysInThoughTheRulesAreFlushedAfterACrash(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	_, crash := capture(t)
+	crash()
+	testkit.Check(t, eachFamily(family.unblock))
+	expect(t, "after a crash and a flush", false, plain, "10.2.0.1:80", "[fd20::5]:80")
+}
+
+func TestWithNoClientAMarkSendsNoPrivatePacketToTheProvider(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	internet, guest := provider(t), attachBoth(t, "box", 1, false)
+	ip(t, "route add default via 172.20.9.2 table 100")
+	ip(t, "route add default via 2001:db8:9::2 table 100")
+	testkit.Check(t, Block())
+	ip(t, "rule add pref 1001 fwmark 1 table 100")
+	ip(t, "-6 rule add pref 1001 fwmark 1 table 100")
+	addOtherFirewall(t, marking(nftables.ChainHookPrerouting, false))
+	c := listenIn(t, guest, ":0")
+	testkit.Check(t, internet.IP("addr add 10.20.0.5 dev eth0\naddr add fd20::5 dev eth0 nodad"))
+	heard := listenIn(t, internet, ":631")
+	for range 2 { // the second time, every neighbour is known
+		sendTo(c, "10.20.0.5", 631, "secret")
+		sendTo(c, "fd20::5", 631, "secret")
+		if others := sendUntilHeard(t, c, "172.20.9.2", 631, heard); others != nil {
+			t.Errorf("the provider heard %v", others)
+		}
+	}
 }

@@ -11,6 +11,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -160,6 +161,9 @@ func expect(t *testing.T, when string, leaves bool, d net.Dialer, addrs ...strin
 	}
 }
 
+// fenceRule matches those that stand only until a client starts.
+var fenceRule = regexp.MustCompile(`(?m)^90:\tfrom all to \S+ lookup main suppress_prefixlength 0\n`)
+
 func TestKillSwitchOutlastsCrashesAndRestarts(t *testing.T) {
 	if !isolate(t) {
 		return
@@ -176,7 +180,7 @@ func TestKillSwitchOutlastsCrashesAndRestarts(t *testing.T) {
 	check("before the first start")
 	for _, disableIPv6 := range []string{"0", "1"} {
 		testkit.Check(t, os.WriteFile("/proc/sys/net/ipv6/conf/default/disable_ipv6", []byte(disableIPv6), 0))
-		rules := ip(t, "rule") + ip(t, "-6 rule")
+		rules := fenceRule.ReplaceAllString(ip(t, "rule")+ip(t, "-6 rule"), "")
 		_, crash := capture(t)
 		check("running")
 		crash()

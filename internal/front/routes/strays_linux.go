@@ -83,17 +83,21 @@ func (f family) policies() (spared []rule) {
 }
 
 // fencePrivate does the job of strayChains by routes in the main table, for default routes that come while no client follows them.
-// A client must remove those, since they would keep such packets from the device too.
+// Rules lead marked packets there too. A client must remove both, since they would keep such packets from the device too.
 func (f family) fencePrivate(on bool) (err error) {
 	for _, p := range privateRanges {
 		route := &netlink.Route{Dst: ipNet(p.Addr(), p.Bits()), Type: unix.RTN_UNREACHABLE, Priority: lastResort + mark}
-		if p.Addr().BitLen() != f.address.BitLen() {
+		marked := only(p, f.localRule())
+		if marked.Priority = earlyPriority; p.Addr().BitLen() != f.address.BitLen() {
 			continue
 		} else if on {
-			err = errors.Join(err, netlink.RouteReplace(route))
-		} else if failed := netlink.RouteDel(route); !errors.Is(failed, unix.ESRCH) {
+			err = errors.Join(err, netlink.RouteReplace(route), addRules(marked))
+			continue
+		}
+		if failed := netlink.RouteDel(route); !errors.Is(failed, unix.ESRCH) {
 			err = errors.Join(err, failed)
 		}
+		err = errors.Join(err, removeRules(marked))
 	}
 	return err
 }
@@ -118,8 +122,11 @@ func (l layout) outsideChains(knowsSockets bool) []chain {
 			spared = append(spared, accept(fmt.Sprint("from ", p), comesFrom(p)))
 		}
 	}
+	for _, addr := range l.own { // the machine's own multicast comes back by the link that it is sent to
+		spared = append(spared, accept(fmt.Sprint("from ", addr), comesFrom(netip.PrefixFrom(addr, addr.BitLen()))))
+	}
 	// Every host is in some of these groups, and searches go to the others. The rest carry such things as television.
-	for _, p := range prefixes("224.0.0.0/23", "239.255.255.0/24", "ff02::/16", "ff05::/16") {
+	for _, p := range prefixes("224.0.0.0/24", "239.255.255.0/24", "ff02::/16", "ff05::c/128") {
 		spared = append(spared, drop(fmt.Sprint("to ", p), goesTo(p)))
 	}
 	for _, p := range prefixes("224.0.0.0/4", "ff00::/8") {

@@ -74,3 +74,14 @@ func TestAServiceThatTheFirewallTranslatesToAContainerIsReached(t *testing.T) {
 	ft.Send(t, testkit.Must(listener.Accept()), "hello")
 	ft.Expect(t, c, "hello")
 }
+
+func TestTheMachinesProgramsHearEachOthersSearches(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	provider(t)
+	ip(t, "addr add 203.0.113.7/24 dev wan")
+	serveKnowingSockets(t)
+	sendUntilHeard(t, listenIn(t, nil, "203.0.113.7:0"), "239.255.255.250", 1900, join(t, "239.255.255.250", 1900))
+	sendUntilHeard(t, listenIn(t, nil, "[2001:db8:9::1]:0"), "ff05::c", 1901, join(t, "ff05::c", 1901))
+}
