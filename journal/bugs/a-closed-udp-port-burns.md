@@ -11,4 +11,8 @@
 **Tried.** A relay that had never heard a quic carrier left tls as unknown. The test below then passed, but the case did not: the eight clients had four carriers each and no reason to dial, so nobody tried TCP within the minute, and the relay moved.
 `TestAnAddressThatNobodyEverReachesIsBurned` also failed, since it wants the warning for the very same complaints. Exits cannot test the port either, since they must not know the addresses that clients dial. What is left is a dial whose only purpose is that test.
 
+**Tried again.** A relay that had never accepted a quic carrier took no complaint about quic for a burn, so that only complaints about tls could move it. The test below passed. In the tester's case the relay no longer moved, but `fleet status` still called it burned.
+We then dropped both TCP and UDP at the same relay, as for a new server whose address is already blocked. With the attempt it had not moved after 90 s, and its row said `unreported`. Without the attempt it moved.
+`TestAnAddressThatNobodyEverReachesIsBurned` and `TestARestartIsAnnouncedAndHidesNoBurn` failed too. A blocked first address is the commoner fault, and the relay sees the same in both until somebody dials tls. So it did not land.
+
 **Test.** `TestAClosedUDPPortIsNoBurn` is expected to fail.

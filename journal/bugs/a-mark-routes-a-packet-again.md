@@ -28,7 +28,7 @@ An independent tester, a model, showed these. Each test was seen to fail without
 |---|---|---|
 | A socket bound to a link-local address, or to one of a `local` route, still leaked | On Linux 5.12 or later, a packet with no incoming interface is judged whatever its source, unless it leaves by a bridge | `TestAPacketFromAnUnusualSourceStaysOffTheUplinkToo` |
 | Private destinations still leaked to a second provider whose default route is only in the mark's table | Such a route counts if its link is no tunnel, and has a leased or a public IPv4 address | `TestAMarkSendsNoPrivatePacketToAProviderThatLeasesAnAddress`, `TestAMarkSendsNoPrivatePacketToAProviderThatGaveAPublicAddress` |
-| After `kill-switch on` with no client, a guest's marked packet for a private address reached the provider, since the unreachable routes are in the main table | Until a client starts, a rule has marked packets for private addresses try that table first. So a mark leads to no office's router meanwhile | `TestWithNoClientAMarkSendsNoPrivatePacketToTheProvider` |
+| After `kill-switch on` with no client, a guest's marked packet for a private address reached the provider, since the unreachable routes are in the main table | Until a client starts, a rule has marked packets for private addresses try that table first. So a mark leads to no office's router meanwhile | `TestWithNoClientAMarkSendsNoPrivatePacketToTheProvider`, `TestTheFenceIsNotTakenForARuleThatSparesPrivateAddresses` |
 | The fix broke a container's port 853 that is published on the machine's own address | A translated flow may go to that port of a private address, by any link but an uplink | `TestAContainersPublishedPortForDNSOverTLSIsReached` |
 | Look-ups at 127.0.0.1 failed if the firewall turned them to a container, as they did before the fix | The device takes loopback's address, for look-ups alone | `TestALookUpAtAContainersPortOnLoopbackIsAnswered` |
 

@@ -21,12 +21,13 @@ That is worse than being cut off, so the test is expected to fail again. `TestAP
 
 ## Still open
 
-No fix was built for these. Each drops traffic where the other choice would let some out or through.
+Each of these drops traffic where the other choice would let some out or through. Each attempt made its test pass, and none landed.
 
-| Test | Why it stays |
-|---|---|
-| `TestGuestsWhoseRuleHasALastResortAreNotCutOff` | A rule that refuses the same guests next may mean that they are to use that one route or none |
-| `TestAPrivateRouteThatComesAfterACrashIsTaken` | We found nothing beyond [the four options](a-private-route-after-a-crash.md) |
-| `TestAPrivateSubnetThatIsRoutedByMarkIsReached` | Sparing marks [leaked, and was undone](what-the-fixes-of-lans-broke.md) |
-| `TestAGuestWithManyOldAddressesStillReachesNewOnes` | Its packets are those of a guest that guesses 40 times and is then right |
-| `TestAnyServerByTwoNewNamesSeesOnePort` | With one port, [a reply would not say which stand-in it is for](../one-resolver.md) |
+| Test | Attempt | What it broke |
+|---|---|---|
+| `TestAPrivateRouteThatComesAfterACrashIsTaken` | [Keep the list of private routes only while the client runs](a-private-route-after-a-crash.md) | Private addresses leak after a crash and a flush of the rules. |
+| `TestAPrivateSubnetThatIsRoutedByMarkIsReached` | Spare packets whose mark another routing rule matches | `TestAPacketThatAMarkRoutesAgainStaysOffTheUplink` saw all four kinds of private packet cross the uplink. The two tests have the same rule, route and packet, and differ only in what the owner meant. |
+| `TestAGuestWithManyOldAddressesStillReachesNewOnes` | Admit a guest that is out of guesses to the stand-ins that it has itself looked up. The test was given that look-up. | Hosts behind a second router's NAT are one guest. A scan by one then found 200 of 200 sites that its neighbours had looked up, where it finds none. |
+| `TestAnyServerByTwoNewNamesSeesOnePort` | Let two names share the exit's port, and give a reply the name that was last sent to | `TestRepliesBearTheNameThatWasUsed` got the reply for one name from the other, which is a wrong answer. [A reply does not say which it is for](../one-resolver.md). |
+
+No fix was built for `TestGuestsWhoseRuleHasALastResortAreNotCutOff`. A rule that refuses the same guests next may mean that they are to use that one route or none.

@@ -21,7 +21,7 @@ To have a refused relay give up its own trunks lost, since an exit with a stale 
 A lead of an independent tester of the core, a model, and still open. After an upgrade the old process stays for a socket that its user never closes, as it does for an idle stream, and counts
 towards the eight. `upgrade --finish` ends it.
 
-| Option, none of them built | Against |
+| Option | Against |
 |---|---|
 | Close the flow after some silence, as 14d9d8e did | The manual promises that an upgrade changes no flow's port, and a flow may only listen (`listener-cut-by-upgrade`). |
 | Hand the socket to the new process | The flow would have to join another session, which only the client can name. That needs a new message at both ends, and old clients would still keep the process. |
@@ -29,7 +29,8 @@ towards the eight. `upgrade --finish` ends it.
 
 No limit on silence can be right: until its datagram comes, a flow that waits for one looks just like a flow that has been forgotten. So the first option trades 30 MB for a lost datagram, however long the limit.
 
-`TestAnOlderProcessLetsGoOfAFlowThatHasLongBeenSilent` is expected to fail.
+We built only the first, with a limit of an hour in an older process. `TestAnOlderProcessLetsGoOfAFlowThatHasLongBeenSilent` then passed, but a flow that had listened for two hours was closed, with memory to spare.
+It did not land, and that test is expected to fail.
 
 ## A 513th flow closes the stalest
 

@@ -212,3 +212,13 @@ func TestWithNoClientAMarkSendsNoPrivatePacketToTheProvider(t *testing.T) {
 		}
 	}
 }
+
+func TestTheFenceIsNotTakenForARuleThatSparesPrivateAddresses(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	testkit.Check(t, Block())
+	if spared := testkit.Must(interfaces()).policies; spared != nil {
+		t.Errorf("a client that starts now spares %q", spared[0].comment)
+	}
+}

@@ -75,7 +75,7 @@ func (f family) policies() (spared []rule) {
 		if to.IsValid() {
 			match = append(match, goesTo(to.Masked())...)
 		}
-		if match != nil && rank < priority-1 && r.head.Flags == 0 && r.number(unix.FRA_TABLE) != unix.RT_TABLE_UNSPEC && (!to.IsValid() || slices.ContainsFunc(privateRanges, to.Overlaps)) {
+		if match != nil && rank < priority-1 && !r.suppresses && r.head.Flags == 0 && r.number(unix.FRA_TABLE) != unix.RT_TABLE_UNSPEC && (!to.IsValid() || slices.ContainsFunc(privateRanges, to.Overlaps)) {
 			spared = append(spared, accept(fmt.Sprint("from ", from, " to ", to), match))
 		}
 	}
