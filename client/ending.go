@@ -228,7 +228,7 @@ func (c *Conn) resetLocked(e *session.ResetError) {
 }
 
 func (c *Conn) logResetLocked() {
-	if c.owed = c.rewriting; c.owed {
+	if c.owed = c.rewriting; c.owed || c.to.IsLookUp() { // a look-up is no program's stream
 		return
 	}
 	reset := c.reset.Reset

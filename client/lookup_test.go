@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -28,4 +29,24 @@ func TestLookUpAsksTheExitAndLeavesNoStream(t *testing.T) {
 	if _, err := c.DialContext(t.Context(), "tcp", "localhost:0"); err == nil {
 		t.Error("a program could take a look-up's answer for a server's")
 	}
+}
+
+func TestALookUpThatIsGivenUpIsNoProgramsReset(t *testing.T) {
+	events := newResets()
+	withNetwork(t.TempDir(), func(invite string, stop exits) {
+		for _, exit := range stop {
+			exit()
+		}
+		c := testkit.Must(client.New(client.Config{Invite: invite, StateDir: t.TempDir(), OnEvent: events.add}))
+		defer c.Close()
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		failed := make(chan error)
+		go func() { _, err := c.LookUp(ctx, "localhost"); failed <- err }()
+		testkit.Eventually(t, "its stream", func() bool { return c.OpenStreams() == 1 })
+		if cancel(); !errors.Is(testkit.Receive(t, failed), context.Canceled) {
+			t.Error("it did not end with its context")
+		}
+	})
+	events.expectNone(t)
 }
