@@ -54,6 +54,7 @@ type Pair struct {
 	sent    atomic.Uint64 // bytes of the upload that far has taken
 	writes  atomic.Uint64 // counts each write to far as it begins and as it ends
 	reset   appReset
+	end     appEnd
 	cutApp  func() (acked uint64)
 	settle  func()        // ends what Rewrite began
 	missed  uint64        // bytes that app's socket took, and a cut kept from the application

@@ -42,6 +42,19 @@ type appReset struct {
 	passed      uint64
 }
 
+// An appEnd is when the application's FIN was seen to have arrived, which may be long before it is read.
+type appEnd struct{ at, lookedAt time.Time }
+
+// look asks the application's socket now and then. The first call only starts the clock, so a short upload never does.
+func (e *appEnd) look(app App) {
+	now := time.Now()
+	if e.lookedAt = cmp.Or(e.lookedAt, now); e.at.IsZero() && now.Sub(e.lookedAt) >= stallCheck {
+		if e.lookedAt = now; app.PeerEnded() {
+			e.at = now
+		}
+	}
+}
+
 // FailUpload passes on the application's reset. That may only be how its kernel
 // closes a socket with bytes unread, such as TLS session tickets, behind a whole message.
 func (p *Pair) FailUpload() {
@@ -83,6 +96,7 @@ func (p *Pair) writeUp(b []byte) (written int, err error) {
 		if isConn && time.Since(moved) < orphanTimeout {
 			c.keepWindowMoving()
 		}
+		p.end.look(p.app)
 		_ = p.far.SetWriteDeadline(time.Now().Add(stallCheck))
 		n, err := p.far.Write(b[written:])
 		p.sent.Add(uint64(n))
@@ -133,7 +147,7 @@ func (p *Pair) Refuse() {
 // to go away, until the pair ends or the application's read deadline passes.
 func (p *Pair) EndUpload() {
 	_ = p.far.CloseWrite() // if it fails, the download finds out too
-	ended := time.Now()
+	ended := cmp.Or(p.end.at, time.Now())
 	if p.app.WaitClosed() != nil {
 		return
 	}

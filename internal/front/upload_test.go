@@ -2,6 +2,7 @@ package front_test
 
 import (
 	"context"
+	"os"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -127,4 +128,58 @@ func TestAClosedUploadIsGivenUpOnceItStandsWithNoStandby(t *testing.T) {
 			t.Errorf("it was given up %v after its last byte", stood)
 		}
 	})
+}
+
+// A forgottenApp closed at once, and its kernel resets the connection a minute later.
+type forgottenApp struct {
+	closedApp
+	at time.Time
+}
+
+func (forgottenApp) PeerEnded() bool { return true }
+
+func (a forgottenApp) WaitClosed() error {
+	time.Sleep(time.Until(a.at))
+	return nil
+}
+
+func (a forgottenApp) Progress() (tcpsock.Progress, error) {
+	return tcpsock.Progress{Closed: !time.Now().Before(a.at)}, nil
+}
+
+// A lateStream takes so long for each write, and then delivers it at once.
+type lateStream struct {
+	unprotected
+	each, left time.Duration
+	closed     bool
+}
+
+func (s *lateStream) Close() error                        { s.closed = true; return nil }
+func (s *lateStream) WaitDelivered(context.Context) error { return nil }
+
+func (s *lateStream) Write(p []byte) (int, error) {
+	if s.left <= 0 {
+		s.left = s.each
+	}
+	time.Sleep(time.Second)
+	if s.left -= time.Second; s.left > 0 {
+		return 0, os.ErrDeadlineExceeded
+	}
+	return len(p), nil
+}
+
+func TestAClosedUploadThatWasHeldUpIsNotTakenForAnAbort(t *testing.T) {
+	const heldUp = 55 * time.Second
+	for _, each := range []time.Duration{heldUp, time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			far := &lateStream{each: each}
+			p := front.Join(context.Background(), forgottenApp{at: time.Now().Add(time.Minute)}, far)
+			for range heldUp / each {
+				_, _ = p.Up().Write([]byte("?"))
+			}
+			if p.EndUpload(); !far.closed {
+				t.Errorf("with %v for each write, its stream was reset", each)
+			}
+		})
+	}
 }
