@@ -84,6 +84,10 @@ func (m *meter) inbound(segment header.TCP) {
 	flags := segment.Flags()
 	if flags.Contains(header.TCPFlagRst) {
 		m.resetAt = time.Now()
+		// It may be the only acknowledgement of the last bytes that the application read.
+		if ack := offsetNear(m.acked, m.ours, segment.AckNumber()); m.open && flags.Contains(header.TCPFlagAck) && ack <= m.sent {
+			m.acked = max(m.acked, min(ack, m.finSent))
+		}
 	}
 	if !m.open || flags&(header.TCPFlagSyn|header.TCPFlagRst|header.TCPFlagAck) != header.TCPFlagAck {
 		return
