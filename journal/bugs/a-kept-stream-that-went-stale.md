@@ -23,3 +23,6 @@ Its packets are the same as those of a server that had closed. The stale stream'
 
 **Tests.** `TestAResetEventCountsFromTheLastExchange` was seen to fail without the fix, and `TestARequestThatAServerMayHaveSeenIsNotRepeated` with the attempt.
 `TestARequestThatMissedItsKeptStreamTakesANewOne` is expected to fail.
+
+**Tried later: repeat only at an exact offset.** A developer, a model, built that row. It applied none of 8,512 POSTs twice, and passed the expected failure, whose stream is given an exact offset.
+But the real outage still reset 3 of 19,435 requests, against 1 of 11,630 without it, in one run each. So it was not kept, and a pass of that test alone would not show the bug gone.
