@@ -26,7 +26,7 @@ An independent tester, a model, showed these. Each test was seen to fail without
 
 | How it showed | Repair | Test |
 |---|---|---|
-| A socket bound to a link-local address, or to one of a `local` route, still leaked | On Linux 5.12 or later, a packet with no incoming interface is judged whatever its source, unless it leaves by a bridge | `TestAPacketFromAnUnusualSourceStaysOffTheUplinkToo` |
+| A socket bound to a link-local address, or to one of a `local` route, still leaked | Those count as the machine's own. On Linux 5.12 or later, a packet with no incoming interface is also judged whatever its source, unless it leaves by a bridge | `TestAPacketFromAnUnusualSourceStaysOffTheUplinkToo`, `TestAPacketFromALocalRouteStaysOffAnUplinkThatIsABridge` |
 | Private destinations still leaked to a second provider whose default route is only in the mark's table | Such a route counts if its link is no tunnel, and has a leased or a public IPv4 address | `TestAMarkSendsNoPrivatePacketToAProviderThatLeasesAnAddress`, `TestAMarkSendsNoPrivatePacketToAProviderThatGaveAPublicAddress` |
 | After `kill-switch on` with no client, a guest's marked packet for a private address reached the provider, since the unreachable routes are in the main table | Until a client starts, a rule has marked packets for private addresses try that table first. So a mark leads to no office's router meanwhile | `TestWithNoClientAMarkSendsNoPrivatePacketToTheProvider`, `TestTheFenceIsNotTakenForARuleThatSparesPrivateAddresses` |
 | The fix broke a container's port 853 that is published on the machine's own address | A translated flow may go to that port of a private address, by any link but an uplink | `TestAContainersPublishedPortForDNSOverTLSIsReached` |
@@ -35,4 +35,4 @@ An independent tester, a model, showed these. Each test was seen to fail without
 **Cost.** An office on a second link with a leased address now needs routes for its own subnets, or a rule that names them, and not only a default route.
 
 **Still open.** A second provider behind a fixed private address, or at another gateway on the first one's link, has the very settings of an office's router, which must work.
-`TestAMarkSendsNoPrivatePacketToAProviderBehindAFixedPrivateAddress` is expected to fail. An uplink that is a bridge also still takes a rerouted packet whose source is from a `local` route.
+`TestAMarkSendsNoPrivatePacketToAProviderBehindAFixedPrivateAddress` is expected to fail.

@@ -32,6 +32,9 @@ func (l layout) reroutedChains() []chain {
 	for _, addr := range append([]netip.Addr{families[0].address, families[1].address}, l.own...) {
 		own = append(own, goBack(fmt.Sprint("from ", addr), comesFrom(netip.PrefixFrom(addr, addr.BitLen()))))
 	}
+	for _, p := range l.routes.claimed {
+		own = append(own, goBack(fmt.Sprint("from ", p), comesFrom(p)))
+	}
 	return append([]chain{published, verdicts}, judgeAgain("by_source", own...)...)
 }
 

@@ -222,3 +222,21 @@ func TestTheFenceIsNotTakenForARuleThatSparesPrivateAddresses(t *testing.T) {
 		t.Errorf("a client that starts now spares %q", spared[0].comment)
 	}
 }
+
+func TestAPacketFromALocalRouteStaysOffAnUplinkThatIsABridge(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	for _, args := range []string{
+		"link add up0 up type bridge", "link add port up master up0 type veth", "addr add 172.21.0.2/24 dev up0",
+		"route add local 192.168.79.0/24 dev lo", "route add default via 172.21.0.1 table 100",
+	} {
+		ip(t, args)
+	}
+	addOtherFirewall(t, marking(nftables.ChainHookOutput, false))
+	serve(t)
+	ip(t, "rule add fwmark 1 table 100 pref 50")
+	if _, err := listenIn(t, nil, "192.168.79.5:0").WriteTo([]byte("x"), &net.UDPAddr{IP: net.ParseIP(sites[0]), Port: 443}); err == nil {
+		t.Error("it left")
+	}
+}

@@ -24,6 +24,7 @@ type summary struct {
 	// those that may lead to guests with public ones. Each stops at maxListed.
 	toPrivate, toGuests map[int][]netlink.Route
 	withDefault         map[routingTable]bool
+	claimed             []netip.Prefix // see claimsAddresses; at most maxListed
 }
 
 type routingTable struct{ family, number int }
@@ -38,6 +39,9 @@ func summarize() (*summary, error) {
 		return s, netlink.RouteListFilteredIter(netlink.FAMILY_ALL, everyTable, netlink.RT_FILTER_TABLE, func(route netlink.Route) bool {
 			if route.Table == table {
 				s.own = append(s.own, route)
+			}
+			if claimsAddresses(route) && len(s.claimed) < maxListed {
+				s.claimed = append(s.claimed, prefixOf(route.Dst))
 			}
 			for _, link := range linksOf(route) {
 				s.add(link, route)
@@ -81,6 +85,11 @@ func linksOf(route netlink.Route) []int {
 		links = append(links, hop.LinkIndex)
 	}
 	return links
+}
+
+// claimsAddresses reports whether a route makes addresses the machine's own, though no interface has them.
+func claimsAddresses(route netlink.Route) bool {
+	return route.Table == unix.RT_TABLE_LOCAL && route.Type == unix.RTN_LOCAL && route.Protocol != unix.RTPROT_KERNEL && route.Dst != nil
 }
 
 func hasGateway(route netlink.Route) bool {
@@ -160,7 +169,7 @@ func (s *summary) dependsOn(route netlink.Route) bool {
 			return true
 		}
 	}
-	return route.Table == table || slices.ContainsFunc(linksOf(route), func(link int) bool {
+	return route.Table == table || claimsAddresses(route) || slices.ContainsFunc(linksOf(route), func(link int) bool {
 		return isDefault(route) || s.looksLikeDefault(link, route) && leadsToPrivate(route) && len(s.toPrivate[link]) < maxListed ||
 			!s.surelyLeadsOut(link) && (s.widensOutward(link, route) || mayLeadToGuests(route) && len(s.toGuests[link]) < maxListed)
 	})
