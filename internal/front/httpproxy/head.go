@@ -95,6 +95,13 @@ func (h *head) list(name string) (elements []string) {
 	return elements
 }
 
+// mergeLengths leaves one of several lengths that are the same (RFC 9112, section 6.3).
+func (h *head) mergeLengths() {
+	if lengths := h.list("Content-Length"); len(lengths) > 1 && len(slices.Compact(lengths)) == 1 {
+		h.set("Content-Length", lengths[0])
+	}
+}
+
 // options returns the names that the Connection field lists.
 func (h *head) options() []string { return h.list("Connection") }
 

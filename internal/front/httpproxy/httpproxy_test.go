@@ -118,10 +118,17 @@ func TestMessagesArePassedOnAsWritten(t *testing.T) {
 			get, got, "HTTP/1.1 200 OK|Content-Length: 1|Connection: Hop|Transfer-Encoding: chunked||2|ok|0|Hop: 1|Sum: 2||",
 			"HTTP/1.1 200 OK|Transfer-Encoding: chunked||2|ok|0|Sum: 2||",
 		},
-		"early hints":         {get, got, "HTTP/1.1 103 Hints|Link: a||" + empty, "HTTP/1.1 103 Hints|Link: a||" + empty},
-		"chunks in HTTP/1.0":  {get, got, "HTTP/1.0 200 OK|Transfer-Encoding: chunked||2|ok|0||", refused},
-		"unasked upgrade":     {get, got, "HTTP/1.1 101 Now|Connection: upgrade|Upgrade: x||", refused},
-		"upgrade in HTTP/1.0": {"GET http://HOST/ HTTP/1.0|Host: x|Connection: upgrade|Upgrade: x||", "GET / HTTP/1.1|Host: HOST|Connection: close||", empty, "HTTP/1.1 204"},
+		"a length twice": {
+			"PUT http://HOST/ HTTP/1.1|Host: x|Content-Length: 2,2||ok", "PUT / HTTP/1.1|Host: HOST|Content-Length: 2||ok",
+			"HTTP/1.1 200 OK|content-length: 2, 2|Content-Length: 2||ok", "HTTP/1.1 200 OK|content-length: 2||ok",
+		},
+		"two lengths":           {get, got, "HTTP/1.1 200 OK|Content-Length: 2, 3||ok", refused},
+		"identity":              {get, got, "HTTP/1.1 200 OK|Transfer-Encoding: identity||ok", "HTTP/1.1 200 OK|Transfer-Encoding: chunked||2|ok|"},
+		"identity and a length": {get, got, "HTTP/1.1 200 OK|Transfer-Encoding: identity|Content-Length: 2||ok", refused},
+		"early hints":           {get, got, "HTTP/1.1 103 Hints|Link: a||" + empty, "HTTP/1.1 103 Hints|Link: a||" + empty},
+		"chunks in HTTP/1.0":    {get, got, "HTTP/1.0 200 OK|Transfer-Encoding: chunked||2|ok|0||", refused},
+		"unasked upgrade":       {get, got, "HTTP/1.1 101 Now|Connection: upgrade|Upgrade: x||", refused},
+		"upgrade in HTTP/1.0":   {"GET http://HOST/ HTTP/1.0|Host: x|Connection: upgrade|Upgrade: x||", "GET / HTTP/1.1|Host: HOST|Connection: close||", empty, "HTTP/1.1 204"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			l := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))

@@ -27,10 +27,8 @@ func newMessage(line string, h head, b *body, connection string) message {
 		return name == "connection" && connection != "" || name == "upgrade" && connection == "Upgrade"
 	})
 	m.remove(b.hidden...)
-	if lengths := h.values("Content-Length"); h.has("Transfer-Encoding") {
+	if h.has("Transfer-Encoding") {
 		m.remove("Content-Length")
-	} else if len(lengths) > 1 { // net/http has checked that they agree
-		m.set("Content-Length", lengths[0])
 	}
 	if connection != "" {
 		m.set("Connection", connection)

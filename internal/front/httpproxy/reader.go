@@ -91,6 +91,7 @@ func (r *reader) readHead() (h head, err error) {
 		}
 		return h.readFields(lines)
 	})
+	h.mergeLengths()
 	return h, err
 }
 
@@ -170,6 +171,10 @@ func (r *reader) readResponse(req request) (resp response, err error) {
 	}
 	for i, f := range resp.head.fields { // RFC 9112, section 5.1
 		resp.head.fields[i].name = textproto.TrimString(f.name)
+	}
+	// An earlier HTTP named no coding so. Beside a length, it leaves the body's end in doubt.
+	if slices.Equal(resp.head.list("Transfer-Encoding"), []string{"identity"}) && !resp.head.has("Content-Length") {
+		resp.head.remove("Transfer-Encoding")
 	}
 	if err := r.putBack(resp.head); err != nil {
 		return resp, err
