@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/base/ctxtime"
+	"larchway.example/larchway/internal/sys/sockdiag"
 	"larchway.example/larchway/internal/sys/tcpsock"
 )
 
@@ -52,7 +53,7 @@ type Pair struct {
 	release  func()
 
 	sent    atomic.Uint64 // bytes of the upload that far has taken
-	writes  atomic.Uint64 // counts each write to far as it begins and as it ends
+	writes  writeCount    // to far
 	reset   appReset
 	end     appEnd
 	cutApp  func() (acked uint64)
@@ -63,11 +64,27 @@ type Pair struct {
 	sated   atomic.Bool   // no more of them are fetched
 
 	// These are for the downloader's looks at the application's own socket.
+	peer     sockdiag.Search
 	lookedAt uint64 // sent, at its last look
 	ages     downloadAges
 	orphaned bool
 	doubting atomic.Bool // a look is due
 }
+
+// A writeCount counts each write as it begins and as it ends, and knows when it last did.
+type writeCount struct {
+	atomic.Uint64
+	at atomic.Int64 // nanoseconds since epoch
+}
+
+var epoch = time.Now()
+
+func (w *writeCount) Add(n uint64) {
+	w.at.Store(int64(time.Since(epoch)))
+	w.Uint64.Add(n)
+}
+
+func (w *writeCount) idle() time.Duration { return time.Since(epoch) - time.Duration(w.at.Load()) }
 
 // An accountable is a Stream that states how far it got, as a *client.Conn does.
 type accountable interface {

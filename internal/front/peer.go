@@ -14,6 +14,10 @@ const (
 	// lookAfter is how much of an upload passes between two looks at its sender. One that
 	// moves less between two pieces of the download, and has nothing queued, has no backlog.
 	lookAfter = 4 << 10
+	// searchAfter, our narrowest window, is the same for a sender that takes longer to find.
+	searchAfter = 32 << 10
+	// refillLag is how soon a kernel on this machine sends more of a backlog, once there is room.
+	refillLag = 20 * time.Millisecond
 
 	// leastDownload is what Node.js reads before it pauses. An application that has read less, and has left
 	// a byte unread for greetingAfter, may be ignoring a greeting, and must find the reset at its next write.
@@ -26,17 +30,14 @@ const (
 	readLag = 10 * time.Millisecond
 )
 
-// peer returns the application's own socket, or the zero value if that cannot be seen.
-func (p *Pair) peer() sockdiag.Socket {
-	s, _ := sockdiag.Peer(p.app)
-	return s
-}
-
 // closedBehindUpload reports whether the application has closed, and its kernel still
 // holds the end of the upload. Any byte of the download would make it drop that.
 func (p *Pair) closedBehindUpload() bool {
-	if sent := p.sent.Load(); !p.orphaned && (sent-p.lookedAt >= lookAfter || p.writes.Load()%2 == 1 || p.uploadQueued()) {
-		p.lookedAt, p.orphaned = sent, p.peer().Orphan
+	if !p.orphaned {
+		sent, busy := p.sent.Load(), p.writes.Load()%2 == 1 || p.uploadQueued()
+		if moved := sent - p.lookedAt; busy || moved >= lookAfter {
+			p.lookedAt, p.orphaned = sent, p.peer.Orphan(p.app, busy || moved >= searchAfter && p.writes.idle() < refillLag)
+		}
 	}
 	return p.orphaned && !p.app.PeerEnded()
 }
@@ -51,7 +52,8 @@ func (p *Pair) expectMessage() {
 		c.intake.Widen(c.Conn)
 	case p.doubting.CompareAndSwap(false, true): // as with TLS, whose last words are session tickets
 		time.AfterFunc(readLag, func() {
-			if p.doubting.Store(false); p.peer().Unread > 0 {
+			p.doubting.Store(false)
+			if s, _ := sockdiag.Peer(p.app); s.Unread > 0 {
 				c.intake.Widen(c.Conn)
 			}
 		})
@@ -62,9 +64,13 @@ func (p *Pair) expectMessage() {
 // writes. Node.js takes a reset that it finds behind unread bytes for a clean end.
 func (p *Pair) awaitReader() {
 	var last uint64
-	for wait, readAt := time.Millisecond, time.Now(); !p.refused.Load(); wait = min(2*wait, maxReadPoll) {
+	began := time.Now()
+	for wait, readAt := time.Millisecond, began; !p.refused.Load(); wait = min(2*wait, maxReadPoll) {
 		app, _ := p.app.Progress()
-		unread := uint64(p.peer().Unread)
+		if app.End || app.Closed {
+			return
+		}
+		unread := uint64(p.peer.Unread(p.app, began))
 		if unread != last {
 			last, readAt = unread, time.Now()
 		}
@@ -73,7 +79,7 @@ func (p *Pair) awaitReader() {
 			nap = min(nap, p.ages.momentLeft(read))
 		}
 		ignored := nap <= 0 || unread <= maxLeftover && time.Since(readAt) > leftoverAfter
-		if app.End || app.Closed || unread == 0 || ignored || !ctxtime.Sleep(p.ctx, nap) {
+		if unread == 0 || ignored || !ctxtime.Sleep(p.ctx, nap) {
 			return
 		}
 	}

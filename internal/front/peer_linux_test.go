@@ -22,16 +22,16 @@ import (
 
 // paired returns a program's connection, and the Pair that serves it, for the test to drive.
 func paired(t *testing.T) (*net.TCPConn, *front.Conn, *front.Pair) {
-	return pairedAs(t, func(c *front.Conn) front.App { return c })
+	return pairedBy(t, func(handle front.Handler) *net.TCPConn { return ft.Dial(t, ft.Serve(t, handle)) })
 }
 
-func pairedAs(t *testing.T, wrap func(*front.Conn) front.App) (*net.TCPConn, *front.Conn, *front.Pair) {
+func pairedBy(t *testing.T, connect func(front.Handler) *net.TCPConn) (*net.TCPConn, *front.Conn, *front.Pair) {
 	accepted, left := make(chan *front.Conn, 1), make(chan struct{})
-	c := ft.Dial(t, ft.Serve(t, func(_ context.Context, c *front.Conn) { accepted <- c; <-left }))
+	c := connect(func(_ context.Context, c *front.Conn) { accepted <- c; <-left })
 	t.Cleanup(func() { close(left) })
 	app := testkit.Receive(t, accepted)
 	far := testkit.Must(new(ft.Network).Dial(t.Context(), dest.Addr{Port: ft.Serve(t, ft.Echo)}))
-	p := front.Join(context.Background(), wrap(app), far)
+	p := front.Join(context.Background(), app, far)
 	t.Cleanup(p.Leave)
 	return c, app, p
 }
@@ -45,15 +45,20 @@ func needSockDiag(t *testing.T, c net.Conn) {
 func TestAGreetingDoesNotCostAClosedUploadWhatItsKernelHolds(t *testing.T) {
 	c, app, p := paired(t)
 	needSockDiag(t, c)
-	greetAClosedUpload(t, c, app, p)
+	greetClosedUpload(t, c, app, p)
 }
 
-func greetAClosedUpload(t *testing.T, c net.Conn, app *front.Conn, p *front.Pair) {
-	var sent int
+// fillKernel writes until the kernel takes no more.
+func fillKernel(t *testing.T, c *net.TCPConn) (sent int) {
 	for sent == 0 {
 		testkit.Check(t, c.SetDeadline(time.Now().Add(200*time.Millisecond)))
 		sent, _ = c.Write(make([]byte, 16<<20))
 	}
+	return sent
+}
+
+func greetClosedUpload(t *testing.T, c *net.TCPConn, app *front.Conn, p *front.Pair) {
+	sent := fillKernel(t, c)
 	c.Close()
 	ft.Send(t, p.Down(), "hello")
 	if n, err := io.Copy(io.Discard, app); n != int64(sent) || err != nil {
@@ -81,10 +86,10 @@ func TestAMessageLeavesTheKernelOfAProgramThatIgnoresAGreeting(t *testing.T) {
 func TestAResetWaitsUntilADownloadHasBeenRead(t *testing.T) {
 	c, _, p := paired(t)
 	needSockDiag(t, c)
-	cutAHalfReadDownload(t, c, p)
+	cutUnreadDownload(t, c, p)
 }
 
-func cutAHalfReadDownload(t *testing.T, c net.Conn, p *front.Pair) {
+func cutUnreadDownload(t *testing.T, c *net.TCPConn, p *front.Pair) {
 	testkit.Must(p.Down().Write(make([]byte, 30_000)))
 	testkit.Must(io.CopyN(io.Discard, c, 20_000))
 	cut := make(chan struct{})

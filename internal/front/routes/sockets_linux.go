@@ -12,6 +12,8 @@ import (
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
+
+	"larchway.example/larchway/internal/sys/sockdiag"
 )
 
 // The layout of inet_diag_msg and inet_diag_req_v2, which share inet_diag_sockid.
@@ -37,7 +39,7 @@ func (s socket) addr(f family, inID int) net.IP { return s.id()[inID:][:f.addres
 // hasDevicesMTU knows a connection through the device whose program has bound it to another address.
 func (s socket) hasDevicesMTU() bool {
 	const at = unsafe.Offsetof(unix.TCPInfo{}.Pmtu)
-	info := attribute(s[socketMessage:], netlink.INET_DIAG_INFO)
+	info := sockdiag.Attribute(s[socketMessage:], netlink.INET_DIAG_INFO)
 	if len(info) < int(at)+4 {
 		return false
 	}

@@ -1,11 +1,10 @@
-// Package sockdiag asks the kernel about another program's socket. Only Linux
-// answers, and only about the caller's network namespace.
+// Package sockdiag asks the kernel about another program's socket. Only Linux answers.
+// Peer, TCP and UDP see the caller's network namespace, and a Search sees further.
 package sockdiag
 
 import (
 	"net"
 	"net/netip"
-	"slices"
 )
 
 // A Socket is what the kernel says of one.
@@ -25,22 +24,30 @@ type Connection interface {
 
 // Peer finds the other end of a TCP connection.
 func Peer(c Connection) (s Socket, ok bool) {
+	e, ok := peerEnds(c)
+	if !ok {
+		return s, false
+	}
+	if s, ok = TCP(e.from, e.to); !ok {
+		if e, ok = masqueraded(e); ok {
+			return TCP(e.from, e.to)
+		}
+	}
+	return s, ok
+}
+
+// ends are a socket's own address, and the one that it is connected to.
+type ends struct{ from, to netip.AddrPort }
+
+func peerEnds(c Connection) (e ends, ok bool) {
 	from, _ := c.RemoteAddr().(*net.TCPAddr)
 	to, _ := c.LocalAddr().(*net.TCPAddr)
 	if from == nil || to == nil {
-		return s, false
+		return e, false
 	}
-	if s, ok = TCP(from.AddrPort(), to.AddrPort()); ok || from.IP.Equal(to.IP) {
-		return s, ok
-	}
-	// A program of this machine sends from the address that it calls. A NAT here, such as Docker's, may give it another.
-	if s, ok = TCP(netip.AddrPortFrom(to.AddrPort().Addr(), from.AddrPort().Port()), to.AddrPort()); ok && isOwn(from.IP) {
-		return s, true
-	}
-	return Socket{}, false
+	return ends{plain(from.AddrPort()), plain(to.AddrPort())}, true
 }
 
-func isOwn(ip net.IP) bool {
-	addrs, _ := net.InterfaceAddrs() // with none, nothing is found
-	return slices.ContainsFunc(addrs, func(a net.Addr) bool { subnet, ok := a.(*net.IPNet); return ok && subnet.IP.Equal(ip) })
+func plain(a netip.AddrPort) netip.AddrPort {
+	return netip.AddrPortFrom(a.Addr().Unmap().WithZone(""), a.Port())
 }

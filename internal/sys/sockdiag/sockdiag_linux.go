@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"net"
 	"net/netip"
+	"unsafe"
 
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
@@ -15,6 +16,7 @@ const (
 	// The layout of inet_diag_msg.
 	stateOffset, unreadOffset, uidOffset, inodeOffset, replySize = 1, 56, 64, 68, 72
 
+	infoAttribute = 2 // INET_DIAG_INFO
 	loopbackIndex = 1 // in every namespace
 )
 
@@ -41,11 +43,33 @@ func UDP(from, to netip.AddrPort) (s Socket, ok bool) {
 	return s, ok
 }
 
-// find asks sock_diag(7) for one socket. Package netlink would list them all,
-// which takes milliseconds on a busy machine.
 func find(protocol uint8, source, destination netip.AddrPort, device int) (s Socket, ok bool) {
+	reply := ask(protocol, source, destination, device, 0)
+	if reply == nil {
+		return s, false
+	}
+	field := func(offset int) uint32 { return binary.NativeEndian.Uint32(reply[offset:]) }
+	return Socket{UID: field(uidOffset), Unread: field(unreadOffset), Orphan: field(inodeOffset) == 0}, true
+}
+
+// counts are the bytes of a TCP socket. A SYN or FIN counts in all but sent.
+type counts struct{ sent, acked, received uint64 }
+
+func count(e ends) (c counts, ok bool) {
+	reply := ask(unix.IPPROTO_TCP, e.from, e.to, loopbackIndex, 1<<(infoAttribute-1))
+	if reply == nil {
+		return c, false
+	}
+	var info unix.TCPInfo
+	size := copy((*[unsafe.Sizeof(info)]byte)(unsafe.Pointer(&info))[:], Attribute(reply[replySize:], infoAttribute))
+	return counts{info.Bytes_sent - info.Bytes_retrans, info.Bytes_acked, info.Bytes_received}, uintptr(size) > unsafe.Offsetof(info.Bytes_retrans)
+}
+
+// ask returns sock_diag(7)'s message about one socket, or nil. Package netlink would
+// list them all, which takes milliseconds on a busy machine.
+func ask(protocol uint8, source, destination netip.AddrPort, device int, extensions uint8) []byte {
 	query := make([]byte, requestSize)
-	if query[0], query[1] = unix.AF_INET6, protocol; source.Addr().Unmap().Is4() {
+	if query[0], query[1], query[2] = unix.AF_INET6, protocol, extensions; source.Addr().Unmap().Is4() {
 		query[0] = unix.AF_INET
 	}
 	binary.BigEndian.PutUint16(query[8:], source.Port())
@@ -60,8 +84,21 @@ func find(protocol uint8, source, destination netip.AddrPort, device int) (s Soc
 	replies, err := request.Execute(unix.NETLINK_SOCK_DIAG, nl.SOCK_DIAG_BY_FAMILY)
 	// For a connection that is gone, the kernel answers with any listener on its port.
 	if err != nil || len(replies) != 1 || len(replies[0]) < replySize || replies[0][stateOffset] == unix.BPF_TCP_LISTEN {
-		return s, false
+		return nil
 	}
-	field := func(offset int) uint32 { return binary.NativeEndian.Uint32(replies[0][offset:]) }
-	return Socket{UID: field(uidOffset), Unread: field(unreadOffset), Orphan: field(inodeOffset) == 0}, true
+	return replies[0]
+}
+
+// Attribute returns the value at the end of a path through nested netlink attributes, or nil.
+func Attribute(value []byte, path ...uint16) []byte {
+	if len(path) == 0 {
+		return value
+	}
+	within, _ := nl.ParseRouteAttr(value)
+	for _, a := range within {
+		if a.Attr.Type&nl.NLA_TYPE_MASK == path[0] {
+			return Attribute(a.Value, path[1:]...)
+		}
+	}
+	return nil
 }

@@ -1,0 +1,73 @@
+# A program in a container lost a closed upload, or took a cut for an end
+
+**Found by** an independent tester of the clients, a model (`container-closed-upload-is-cut`, `container-node-takes-cut-for-whole`).
+
+**How it showed.** A program in a container wrote 2 MB and closed, and the server then said "ready". The upload ended at 0.5 to 0.9 MB. So did that of a program on the
+machine itself which used the proxy at Docker's bridge address. Node.js in a container took 14 to 23 of 48 cut downloads for complete.
+
+**Cause.** Two earlier fixes ask the kernel about the program's socket: [whether it is closed](closed-uploads-and-servers-that-speak.md), and [what it has not read](a-paused-reader-with-a-heartbeat.md).
+They asked sock_diag, which sees one network namespace, needs the addresses from before any NAT, and misses a socket that is bound to a device. "Not found" counted as open, with everything read.
+
+**Fix.** `sockdiag.Search` asks as before. If that finds nothing, and the answer matters, it tries these once for the connection:
+
+1. It asks conntrack for the addresses before NAT. That takes `CAP_NET_ADMIN`, which `--tun` has.
+2. Without that, it tries the address that was dialled as the source, with the same port. It believes that socket only if its byte counts mirror ours, since a wrong "closed" would drop a download.
+3. It finds a process in each namespace that has the source address, and reads `/proc/PID/net/tcp`, as anyone may.
+
+The units are unchanged. With `/proc` mounted as `ProtectProc=invisible` mounts it, root with only the two capabilities of `larchway-tun` still read another user's table.
+An ordinary user did not, so `larchway-client` sees no container. It listens only on loopback unless its unit is changed.
+
+## Cost
+
+The kernel walks its whole hash table for each read of such a file, which took 10 to 15 ms on a busy machine with 524,288 buckets. So a table is read for an upload only if all of these hold:
+
+- The upload is backed up, or has moved 32 KiB and still moved in the last 20 ms.
+- The machine has some closed socket that is still sending. `/proc/net/sockstat` counts those of all namespaces.
+- The connection has spent under a tenth of its time on such reads.
+
+Paused readers that wait for a reset share one read, which again takes about a tenth of the time for each address.
+
+These are a container's connections through `--tun`, while a closed socket lingered. Each figure is the range of three runs, taken in turn, on two cores of a shared machine.
+
+| | Before | With no limit of 20 ms | Now |
+|---|---|---|---|
+| Request of 8 KB, median | 2.0–2.3 ms | 2.0–2.5 ms | 1.7–2.0 ms |
+| Request of 100 KB, answered at once | 3.7–4.0 ms | 9.5–17.0 ms | 8.9–9.7 ms |
+| The same, answered after 40 ms | 44.4–44.6 ms | not measured | 44.5–44.8 ms |
+| Echo of 150 MB | 40–43 MB/s | 39–42 MB/s | 40–41 MB/s |
+
+The middle column is from an earlier series. To skip the read once the exit had confirmed the upload gained nothing (11.7–15.7 ms), since the answer came before the confirm.
+
+A container's program now also shares the [known cost](a-short-download-that-node-took-for-whole.md) of a reset that waits: with much unread, its first write after a cut succeeds.
+
+## Tests
+
+`TestAGreetingCostsAClosedUploadNothingAnywhereOnTheMachine` and `TestAResetWaitsForAReaderAnywhereOnTheMachine` place the program in eight ways, and all sixteen were seen to fail without the fix.
+`TestAnOpenUploadGetsItsAnswerBesideAClosedOne` guards the other side. `TestAPeerIsFoundBehindTheMachinesOwnNAT` came with a first form of step 2, which compared no counts.
+
+The tester's case of Node.js passes, with 0 of 48. **The case of the upload still fails as it was written**, because no process lives in its namespace. With one there, as in any container,
+3 of 3 uploads are whole by the proxy, by the device, and from the machine through its NAT, where 0, 1 and 0 were before.
+
+## What is left
+
+The client cannot see a socket in a virtual machine or on another machine, behind a second NAT or a forwarder such as that of rootless containers, or in a namespace where it sees no process.
+The last could be entered with `CAP_SYS_ADMIN`, which the client's units withhold. We did not try that.
+
+For such a socket the packets do not tell enough:
+
+- **The upload.** Take two programs that have written more than our window admits. One has closed, and the other waits for an answer before it goes on. The first one's FIN is queued behind its bytes, so both kernels
+  have sent the same. A segment with no new byte gets the same reply from both, and one with a new byte resets the first. To hold the answer until the upload has drained would serve the first,
+  but stalls the second for good if its server reads no more until it is heard. To drain the kernel into our own memory only moves the limit, since an open program fills it again.
+- **The download.** A kernel acknowledges bytes when they arrive, and need send nothing when its program reads them. So a Node.js that has paused with bytes unread looks like a program that has read
+  them all and will write next. [The reset must reach the second and be kept from the first](a-short-download-that-node-took-for-whole.md#why-the-rest-has-no-fix).
+
+Another developer, a model, built two guesses, and each passed its case in one run. Neither was kept, since it would act on every program that cannot be seen: all guests, and all on Windows and macOS.
+
+| Guess | Result | Against |
+|---|---|---|
+| Hold the first answer while an upload of over 16 KiB moves | 3 of 3 uploads whole, by the proxy and by `--tun` | A program that has not closed gets no refusal or echo until its upload ends or stalls, which breaks P4. |
+| Hold each reset for 2 s | 0 of 48 cuts looked whole, against 33 | For those 2 s a write succeeds and is lost, and a Node.js that is further behind is still misled. |
+
+Both faults end as they would with no tunnel. `TestAGreetingCostsAClosedUploadNothingThoughItsSocketCannotBeSeen` and `TestAResetWaitsForAReaderWhoseSocketCannotBeSeen` are expected to fail.
+
+By design, a container's upload can also be cut if its server has been sending many times a second while other closed sockets linger, since the tenth is then spent. No test shows that.
