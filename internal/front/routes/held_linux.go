@@ -127,7 +127,7 @@ func hopLimitChain() chain {
 func inputChain(port uint16) chain {
 	rules := []rule{accept("loopback", comesBy("lo")), accept("the tunnel", comesBy(Device))}
 	for _, p := range privateRanges { // a socket keeps the device's address if another firewall turns its packets to a local host
-		rules = append(rules, accept(fmt.Sprint("replies from ", p), comesFrom(p), hasDirection(replyDirection), wasRedirected()))
+		rules = append(rules, accept(fmt.Sprint("replies from ", p), comesFrom(p), hasDirection(replyDirection), hasStatus(masked|redirected)))
 	}
 	for _, f := range families {
 		rules = append(rules, drop(fmt.Sprint("to ", f.address), goesTo(netip.PrefixFrom(f.address, f.address.BitLen()))))

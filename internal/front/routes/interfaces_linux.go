@@ -58,7 +58,8 @@ func layoutBy(readRoutes func() (*summary, error), served map[string]bool) (l la
 	}
 	l.routes, l.policies = routes, append(families[0].policies(), families[1].policies()...)
 	l.served, l.subnets = served, map[string][]netip.Prefix{}
-	outward, subnets, fromProvider := routes.uplinks(), map[int][]netip.Prefix{}, map[int]bool{}
+	outward, subnets := routes.uplinks(), map[int][]netip.Prefix{}
+	leased, public := map[int]bool{}, map[int]bool{} // by their IPv4 addresses
 	for _, link := range links {
 		if is := link.Attrs(); served[is.Name] {
 			outward[is.Index] = routes.surelyLeadsOut(is.Index)
@@ -69,10 +70,10 @@ func layoutBy(readRoutes func() (*summary, error), served map[string]bool) (l la
 			continue
 		}
 		if addr.IP.To4() != nil && !isFixed(addr) {
-			outward[addr.LinkIndex] = true
+			outward[addr.LinkIndex], leased[addr.LinkIndex] = true, true
 		}
-		if addr.IP.To4() != nil && (!isFixed(addr) || !isLocal(addrOf(addr.IP))) {
-			fromProvider[addr.LinkIndex] = true
+		if addr.IP.To4() != nil && !isLocal(addrOf(addr.IP)) {
+			public[addr.LinkIndex] = true
 		}
 		if !addr.IP.IsLinkLocalUnicast() {
 			subnets[addr.LinkIndex] = append(subnets[addr.LinkIndex], prefixOf(addr.IPNet).Masked())
@@ -89,7 +90,7 @@ func layoutBy(readRoutes func() (*summary, error), served map[string]bool) (l la
 		} else if subnets[is.Index] != nil && is.Flags&net.FlagLoopback == 0 && is.Name != Device {
 			l.downlinks, l.subnets[is.Name] = append(l.downlinks, is.Name), subnets[is.Index]
 		}
-		l.addPrivate(is, subnets[is.Index], fromProvider[is.Index] && !isTunnel(link))
+		l.addPrivate(is, subnets[is.Index], leased[is.Index] && !isTunnel(link), public[is.Index] && !isTunnel(link))
 		if link.Type() == "bridge" {
 			l.bridges, isBridge[is.Index] = append(l.bridges, is.Name), true
 		}

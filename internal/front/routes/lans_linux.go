@@ -88,15 +88,17 @@ func (l *layout) isRouterAt(link string, addr netlink.Addr) bool {
 	return setting(conf+"all/forwarding") != "0" && (isFixed(addr) || !learns)
 }
 
-// addPrivate takes a default route outside the main table for an office's or another VPN's, unless its link looks like a provider's.
-func (l *layout) addPrivate(link *netlink.LinkAttrs, subnets []netip.Prefix, likeProvider bool) {
+// addPrivate takes a default route outside the main table for an office's or another VPN's, unless its link has a public
+// address. With a leased one it may be either, and only marks, which are often set on everything, are kept from it.
+func (l *layout) addPrivate(link *netlink.LinkAttrs, subnets []netip.Prefix, leased, public bool) {
 	for _, subnet := range subnets {
 		if !subnet.IsSingleIP() && isPrivate(subnet) {
 			l.near = append(l.near, subnet)
 		}
 	}
 	way, routes := defaultWay{link: link.Name, gateways: l.routes.gatewaysOf(link.Index)}, l.routes.toPrivate[link.Index]
-	if way.gateways == nil || l.routes.gateways[link.Index] == nil && !likeProvider || len(routes) >= maxListed {
+	way.mayBeOffice = l.routes.gateways[link.Index] == nil && !public
+	if way.gateways == nil || way.mayBeOffice && !leased || len(routes) >= maxListed {
 		return
 	}
 	for _, gateway := range way.gateways {
@@ -114,9 +116,10 @@ func (l *layout) addPrivate(link *netlink.LinkAttrs, subnets []netip.Prefix, lik
 
 // A defaultWay is an interface with a default route.
 type defaultWay struct {
-	link     string
-	gateways []netip.Addr
-	private  []netip.Prefix // those gateways, and where its other routes lead if their next hop may be one of them
+	link        string
+	gateways    []netip.Addr
+	private     []netip.Prefix // those gateways, and where its other routes lead if their next hop may be one of them
+	mayBeOffice bool
 }
 
 const guestsChain = "public_guests"

@@ -135,11 +135,16 @@ func hasDirection(direction byte) []expr.Any {
 	return equals([]byte{direction}, &expr.Ct{Register: 1, Key: expr.CtKeyDIRECTION})
 }
 
-// wasRedirected matches a flow whose destination the kernel's NAT has changed.
-func wasRedirected() []expr.Any {
-	const redirected = 1 << 5 // IPS_DST_NAT
-	bit := binary.NativeEndian.AppendUint32(nil, redirected)
-	return equals(bit, &expr.Ct{Register: 1, Key: expr.CtKeySTATUS}, &expr.Bitwise{SourceRegister: 1, DestRegister: 1, Len: 4, Mask: bit, Xor: make([]byte, 4)})
+// These bits of a flow's status say that the kernel's NAT has changed its source, or its destination.
+const masked, redirected = 1 << 4, 1 << 5
+
+func wasRedirected() []expr.Any { return hasStatus(redirected) }
+
+// hasStatus matches a flow that has any of some bits.
+func hasStatus(bits uint32) []expr.Any {
+	none := make([]byte, 4)
+	some := &expr.Bitwise{SourceRegister: 1, DestRegister: 1, Len: 4, Mask: binary.NativeEndian.AppendUint32(nil, bits), Xor: none}
+	return append([]expr.Any{&expr.Ct{Register: 1, Key: expr.CtKeySTATUS}}, differs(none, some)...)
 }
 
 func comesBy(device string) []expr.Any { return meta(expr.MetaKeyIIFNAME, []byte(device+"\x00")...) }

@@ -69,9 +69,11 @@ func TestAMarkStillLeadsToAnotherVPNsPrivateHosts(t *testing.T) {
 	testkit.Check(t, office.IP("addr add 10.20.0.5 dev eth0"))
 	ip(t, "route add default via 172.20.3.2 table 100")
 	ip(t, "rule add pref 1001 fwmark 1 table 100")
-	addOtherFirewall(t, marking(nftables.ChainHookOutput, false))
+	addOtherFirewall(t, marking(nftables.ChainHookOutput, false), masking(leavesBy("vpn")))
 	serve(t)
-	sendUntilHeard(t, listenIn(t, nil, ":0"), "10.20.0.5", 631, listenIn(t, office, ":631"))
+	program, host := listenIn(t, nil, "0.0.0.0:6310"), listenIn(t, office, "10.20.0.5:631")
+	sendUntilHeard(t, program, "10.20.0.5", 631, host)
+	sendUntilHeard(t, host, "172.20.3.1", 6310, program)
 }
 
 func TestAMarkThatIsSetLateStopsNoCarrier(t *testing.T) {
@@ -155,11 +157,7 @@ func TestALookUpAtAContainersPortOnLoopbackIsAnswered(t *testing.T) {
 		return
 	}
 	attach(t, "box", 1)
-	masking := chain{
-		nftables.Chain{Name: "masking", Type: nftables.ChainTypeNAT, Hooknum: nftables.ChainHookPostrouting, Priority: nftables.ChainPriorityNATSource},
-		[]rule{{"masquerade", append(wasRedirected(), &expr.Masq{})}},
-	}
-	addOtherFirewall(t, redirecting(map[string]string{"127.0.0.1": "172.20.1.2"}), masking)
+	addOtherFirewall(t, redirecting(map[string]string{"127.0.0.1": "172.20.1.2"}), masking(wasRedirected()))
 	serve(t)
 	c := dialFrom(t, nil, "udp", "127.0.0.1:53")
 	ft.Send(t, c, string(testkit.Must(dnsstub.Query("site.test", dnsmessage.TypeA))))
@@ -167,6 +165,14 @@ func TestALookUpAtAContainersPortOnLoopbackIsAnswered(t *testing.T) {
 	testkit.Check(t, err)
 	if _, err := listenIn(t, nil, "127.0.0.1:0").WriteTo([]byte("x"), &net.UDPAddr{IP: net.ParseIP(sites[0]), Port: 443}); err == nil {
 		t.Error("a socket on loopback reaches the Internet")
+	}
+}
+
+// masking is another firewall's chain that masquerades some packets.
+func masking(match []expr.Any) chain {
+	return chain{
+		nftables.Chain{Name: "masking", Type: nftables.ChainTypeNAT, Hooknum: nftables.ChainHookPostrouting, Priority: nftables.ChainPriorityNATSource},
+		[]rule{{"masquerade", append(match, &expr.Masq{})}},
 	}
 }
 
@@ -239,4 +245,17 @@ func TestAPacketFromALocalRouteStaysOffAnUplinkThatIsABridge(t *testing.T) {
 	if _, err := listenIn(t, nil, "192.168.79.5:0").WriteTo([]byte("x"), &net.UDPAddr{IP: net.ParseIP(sites[0]), Port: 443}); err == nil {
 		t.Error("it left")
 	}
+}
+
+func TestARuleWithNoMarkStillLeadsToAnOfficeThatLeasesAnAddress(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	office := attach(t, "second", 3)
+	ip(t, "addr change 172.20.3.1/24 dev second"+anHour)
+	testkit.Check(t, office.IP("addr add 10.20.0.5 dev eth0"))
+	ip(t, "route add default via 172.20.3.2 table 100")
+	ip(t, "rule add pref 1001 dport 631 table 100")
+	serve(t)
+	sendUntilHeard(t, listenIn(t, nil, ":0"), "10.20.0.5", 631, listenIn(t, office, ":631"))
 }

@@ -52,6 +52,9 @@ func (l layout) strayChains() []chain {
 	rules := append(alwaysOut(), l.policies...)
 	for _, way := range l.defaults {
 		rules = append(rules, accept("within "+way.link, comesBy(way.link), leavesBy(way.link)))
+		if way.mayBeOffice {
+			rules = append(rules, accept("with no mark by "+way.link, leavesBy(way.link), meta(expr.MetaKeyMARK, 0, 0, 0, 0)))
+		}
 		for _, to := range way.private {
 			rules = append(rules, accept(fmt.Sprint("to ", to, " by ", way.link), leavesBy(way.link), goesTo(to)))
 		}
