@@ -80,4 +80,5 @@ The price is that only the simulator now fails CI for a lesser regression in one
 | Seven tests of `internal/exit` | Together in one run, in which other work starved them so that each took 27 to 77 s. |
 | `TestBlackoutAndNewAddress`, `TestHeldCarrier` and `TestStreamsOutliveAnUpgradeAndAnOutageBehindACDN`, on `P4.progress`, and three tests of relays' parcels in `internal/fleet/gossip` | All in the same minute, while two runs of the end-to-end package shared six cores with six other packages and the compiler. The first then passed 20 of 20. A process with a test bed has a niceness of -20, and its clients 0, so its heavy work may starve them. That is not proven. |
 | `TestDeathAndReturnSpread`, `TestACertificateIsAskedForAgainOnceItCanBeStored`, `TestStreamsFinishWithNoStandby` and 13 trials of failover | Once each, within five minutes in which the host withheld 29 to 63% of the CPU over a whole run. Unrelated processes stood still together for 25 s. The third passed 12 of 12 with stops of up to 3 s. |
+| `TestStreamsAndDatagramsReachAddressesAndNames` | Once, in those minutes, with 82% withheld. Its echoes of a mebibyte were only partly done after 20 s. A deadline for each read was tried and undone, since it would let a crawl pass. |
 | `TestAnAdoptedConnectionGoesOnWithAKernel/lossy` | Once, in those same minutes. It hung for about 150 s, so the product may be at fault, and the cause is not known. It did not come back in over 800 runs: with stops of 3 or 25 s, 16 at once on one core, with the adoption up to 18 s late, and with sleeps between the adoption's steps. The test now says how far the connection had come. |

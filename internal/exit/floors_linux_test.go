@@ -70,9 +70,8 @@ func tcpInfo(c *net.TCPConn) (info *unix.TCPInfo) {
 	return info
 }
 
-// growFarBuffer has the kernel enlarge the buffer at the exit's end of c to hold n bytes. By itself
-// it does so only for a fast reader, which the exit is not on a busy machine.
-func growFarBuffer(t *testing.T, c *net.TCPConn, n int) {
+// farEnd returns the exit's socket at the other end of c.
+func farEnd(t *testing.T, c *net.TCPConn) int {
 	is := func(want net.Addr, name func(int) (unix.Sockaddr, error), fd int) bool {
 		got, _ := name(fd)
 		in, ok := got.(*unix.SockaddrInet4)
@@ -80,12 +79,19 @@ func growFarBuffer(t *testing.T, c *net.TCPConn, n int) {
 	}
 	for _, entry := range must(os.ReadDir("/proc/self/fd")) {
 		if fd := must(strconv.Atoi(entry.Name())); is(c.RemoteAddr(), unix.Getsockname, fd) && is(c.LocalAddr(), unix.Getpeername, fd) {
-			testkit.Check(t, unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, n))
-			testkit.Check(t, unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1))
-			return
+			return fd
 		}
 	}
 	t.Fatal("the exit has no such socket")
+	return -1
+}
+
+// growFarBuffer has the kernel enlarge the buffer at the exit's end of c to hold n bytes. By itself
+// it does so only for a fast reader, which the exit is not on a busy machine.
+func growFarBuffer(t *testing.T, c *net.TCPConn, n int) {
+	fd := farEnd(t, c)
+	testkit.Check(t, unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, n))
+	testkit.Check(t, unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1))
 }
 
 // burstAfterIdling has a stream give back its large buffer. The destination then uses the
@@ -115,10 +121,15 @@ func burstAfterIdling(t *testing.T, squeeze func(*memory)) uint32 {
 	}
 	p.until("the buffer to be given back", func() bool { return borrowed() == 0 })
 
+	room := func() int { return must(unix.GetsockoptInt(farEnd(t, c), unix.SOL_SOCKET, unix.SO_RCVBUF)) }
+	idle := room()
 	squeeze(x.memory)
 	go func() { _, _ = c.Write(make([]byte, warmUp)) }()
 	time.Sleep(3 * time.Second)
-	// The first are always dropped, before the exit makes room. If it is slow, their sender waits longer to try again.
+	if room() <= idle {
+		return tcpInfo(c).Unacked
+	}
+	// The exit has made room in time. What was dropped before that waits for its sender's next try.
 	for end := time.Now().Add(testkit.Patience); ; time.Sleep(20 * time.Millisecond) {
 		if dropped := tcpInfo(c).Unacked; dropped == 0 || time.Now().After(end) {
 			return dropped

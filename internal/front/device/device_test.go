@@ -89,21 +89,13 @@ func noise(n int) []byte {
 	return b
 }
 
-// A patientReader renews its connection's deadline for each read.
-type patientReader struct{ net.Conn }
-
-func (r patientReader) Read(p []byte) (int, error) {
-	_ = r.SetDeadline(time.Now().Add(ft.Timeout)) // if it is closed, the read says so
-	return r.Conn.Read(p)
-}
-
 func TestStreamsAndDatagramsReachAddressesAndNames(t *testing.T) {
 	h := start(t, netip.AddrPort{}, "")
 	for _, name := range []string{"192.0.2.1", "2001:db8::1", "origin.test"} {
 		tcpPort, udpPort := ft.Serve(t, ft.Echo), ft.ServeUDP(t, ft.EchoUDP)
 		c, want := h.dial(t, "tcp", name, tcpPort), noise(1<<20)
 		go func() { _, _ = c.Write(want); _ = c.(interface{ CloseWrite() error }).CloseWrite() }()
-		if got, err := io.ReadAll(patientReader{c}); err != nil || !bytes.Equal(got, want) {
+		if got, err := io.ReadAll(c); err != nil || !bytes.Equal(got, want) {
 			t.Errorf("%s: echoed %d bytes, %v", name, len(got), err)
 		}
 		u := h.dial(t, "udp", name, udpPort)

@@ -85,7 +85,7 @@ func TestADownloadPassesANarrowLink(t *testing.T) {
 		h, lost := startNarrow(t, 1400)
 		for _, isFirst := range []bool{true, false} {
 			before := lost.dropped.Load()
-			if got, err := io.ReadAll(patientReader{h.dial(t, "tcp", addr, port)}); err != nil || !bytes.Equal(got, want) {
+			if got, err := io.ReadAll(h.dial(t, "tcp", addr, port)); err != nil || !bytes.Equal(got, want) {
 				t.Fatalf("%s: %d bytes, then %v", addr, len(got), err)
 			}
 			if n := lost.dropped.Load() - before; isFirst != (n > 0) {
