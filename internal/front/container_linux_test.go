@@ -1,6 +1,7 @@
 package front_test
 
 import (
+	"io"
 	"net"
 	"os"
 	"os/exec"
@@ -134,13 +135,18 @@ func TestAResetWaitsForAReaderAnywhereOnTheMachine(t *testing.T) {
 	everywhere(t, func(t *testing.T, c *net.TCPConn, _ *front.Conn, p *front.Pair) { cutUnreadDownload(t, c, p) })
 }
 
+// leaveOrphan closes a socket that cannot send what it holds.
+func leaveOrphan(t *testing.T) {
+	l := testkit.Must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	t.Cleanup(func() { l.Close() })
+	other := ft.Dial(t, l.Addr().(*net.TCPAddr).AddrPort().Port())
+	fillKernel(t, other)
+	other.Close()
+}
+
 func TestAnOpenUploadGetsItsAnswerBesideAClosedOne(t *testing.T) {
 	everywhere(t, func(t *testing.T, c *net.TCPConn, _ *front.Conn, p *front.Pair) {
-		l := testkit.Must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
-		defer l.Close()
-		other := ft.Dial(t, l.Addr().(*net.TCPAddr).AddrPort().Port())
-		fillKernel(t, other)
-		other.Close()
+		leaveOrphan(t)
 		fillKernel(t, c)
 		testkit.Check(t, c.CloseWrite())
 		testkit.Check(t, c.SetDeadline(time.Now().Add(ft.Timeout)))
@@ -164,5 +170,25 @@ func TestAResetWaitsForAReaderWhoseSocketCannotBeSeen(t *testing.T) {
 	if !ranOnOwnMachine(t) {
 		c, _, p := unseen.pair(t)
 		cutUnreadDownload(t, c, p)
+	}
+}
+
+func TestAChattyServerCostsAContainersClosedUploadNothing(t *testing.T) {
+	testkit.KnownIssue(t, `bytes came, and then`, "a container's closed upload can be cut if its server sends many times a second while other closed sockets linger")
+	if ranOnOwnMachine(t) {
+		return
+	}
+	c, app, p := placements[0].pair(t)
+	leaveOrphan(t)
+	sent := fillKernel(t, c)
+	testkit.Check(t, c.SetDeadline(time.Now().Add(ft.Timeout)))
+	for began := time.Now(); time.Since(began) < time.Second; {
+		ft.Send(t, p.Down(), ".")
+		ft.Expect(t, c, ".")
+	}
+	c.Close()
+	ft.Send(t, p.Down(), ".")
+	if n, err := io.Copy(io.Discard, app); n != int64(sent) || err != nil {
+		t.Errorf("%d of %d bytes came, and then %v", n, sent, err)
 	}
 }
