@@ -19,7 +19,10 @@ A missing exit is passed over only if it is no keeper, an exit that once had the
 
 That also covers a network's first exit on an empty disk, and an exit that served alone while all three keepers were down.
 
-**Cost.** If every exit has been down and one stays down, all reads and resets of use wait until it is back or retired. Before, only those of the accounts that it keeps did.
+A tester of this fix, a model, found that it believed relays which had been away themselves (`standby-server-taken-for-never-run`). A spare server had started, served and died meanwhile.
+The list now counts for nothing after an absence that all the answering exits share. `TestAnExitMayHaveStartedWhileAllOthersWereAway` was seen to fail before that.
+
+**Cost.** If every exit has been down and one stays down or has never started, all reads and resets of use wait until it is back or retired. Before, only those of the accounts that it keeps did.
 While no relay has called, a silent exit counts as one that has run. The reply to a hello has a new field.
 
 **What remains.** Keepers of an earlier release still vouch as they did. If the relays lose their disks together with the exits that answer, no node knows that the missing exit has run.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/usage/sheet"
 )
 
@@ -73,7 +74,7 @@ func (k *Keeper) isFilled(s sheet.Shard) bool {
 	if !v.keeps(k.self, s) {
 		h.lapse()
 		return false
-	} else if h.filled.Load() || len(v.peers) == 0 { // one with an empty disk may have yet to hear of the others
+	} else if h.filled.Load() || len(v.peers) == 0 && !v.ready { // one with an empty disk may have yet to hear of the others
 		return true
 	}
 	for _, p := range v.peers {
@@ -84,7 +85,7 @@ func (k *Keeper) isFilled(s sheet.Shard) bool {
 	if !h.wasFilled.Load() && !k.enoughHaveGiven(v, s) {
 		return false
 	}
-	h.filled.Store(true)
+	h.filled.Store(len(v.peers) > 0) // so that it waits for any others that answer
 	h.wasFilled.Store(true)
 	h.lapsed.Store(false)
 	return true
@@ -92,22 +93,26 @@ func (k *Keeper) isFilled(s sheet.Shard) bool {
 
 // enoughHaveGiven reports whether the exits that have given all they had of a shard can have lacked nothing.
 func (k *Keeper) enoughHaveGiven(v *view, s sheet.Shard) bool {
-	missing, keeperMissing := false, false
-	had, stayed := k.holdings[s].lapsed.Load(), false
+	own := k.ownDoubts.Load()
+	had, stayed, returned := k.holdings[s].lapsed.Load(), !own.Unfilled.hasAll(), own.Lapsed != shardBits{}
+	var silent []fleet.NodeID
 	for id, p := range v.peers {
-		owes, doubts := p.owes(v), p.doubts.Load()
-		switch {
-		case owes && !slices.Contains(v.unstarted, id):
-			missing, keeperMissing = true, keeperMissing || v.keeps(id, s)
+		switch owes, doubts := p.owes(v), p.doubts.Load(); {
 		case owes:
+			silent = append(silent, id)
 		case v.keeps(id, s) && (doubts == nil || !doubts.Unfilled.has(s)): // an earlier release tells of none
 			return true
 		case doubts != nil:
-			had, stayed = had || doubts.Lapsed.has(s), stayed || !doubts.Unfilled.hasAll()
+			had, stayed, returned = had || doubts.Lapsed.has(s), stayed || !doubts.Unfilled.hasAll(), returned || doubts.Lapsed != shardBits{}
 		}
 	}
-	// While some exit stayed, no other served alone. So what was counted since one of these had the shard is not only at a missing exit.
-	return v.ready && (!missing || !keeperMissing && had && stayed)
+	return v.ready && !slices.ContainsFunc(silent, func(id fleet.NodeID) bool {
+		if slices.Contains(v.unstarted, id) {
+			return returned && !stayed // it may have started while all that answer were away, with their relays
+		}
+		// While some exit stayed, no other served alone. So what was counted since one of these had the shard is not only at a silent exit.
+		return v.keeps(id, s) || !had || !stayed
+	})
 }
 
 // Doubts are the shards that an exit has not been given in full, and those of them that it had before an absence or a change of keepers.
@@ -175,6 +180,7 @@ func (b *shardBits) setIf(set bool, s sheet.Shard) {
 // noteFilled brings every shard's marks up to date, and has them stored. It needs the ticking.
 func (k *Keeper) noteFilled() {
 	var bits [2]shardBits
+	k.ownDoubts.Store(k.doubts())
 	for s := range sheet.Shard(sheet.Shards) {
 		k.isFilled(s)
 		bits[0].setIf(k.holdings[s].wasFilled.Load(), s)

@@ -350,16 +350,38 @@ func TestAnExitThatHasNeverStartedHoldsUpNoCount(t *testing.T) {
 		}
 		r.exit(2).countForMany(1000)
 		r.expectAllVouched(1000, "in a new network")
-		exits := r.all()
-		for _, e := range exits {
-			e.crash()
-		}
+		away := r.exit(2)
+		away.crash()
 		settle()
-		for _, e := range exits {
-			r.start(e.self, e.dir)
+		r.start(2, away.dir)
+		for range 3 {
+			r.start(r.add(), "")
 		}
-		r.expectAllVouched(1000, "after all have been away")
+		r.expectAllVouched(1000, "after an absence and growth")
 	})
+}
+
+func TestAnExitMayHaveStartedWhileAllOthersWereAway(t *testing.T) {
+	for _, exits := range []int{1, 2, 4} {
+		t.Run(fmt.Sprint(exits), func(t *testing.T) {
+			withFleet(t, exits, func(r *rig) {
+				settle()
+				spare, away := r.add(), r.all()
+				for _, e := range away {
+					e.crash()
+				}
+				r.start(spare, "").countForMany(1000)
+				settle()
+				r.exit(spare).crash()
+				r.locked(func() { r.started = r.started[:exits] }) // the relays that it had are down too
+				for _, e := range away {
+					r.start(e.self, e.dir)
+				}
+				r.start(r.add(), "")
+				r.vouchedOfMany(1000)
+			})
+		})
+	}
 }
 
 func TestADeadExitHoldsUpOnlyTheCountsThatItKeeps(t *testing.T) {

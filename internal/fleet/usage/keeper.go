@@ -77,14 +77,15 @@ type Keeper struct {
 	fleet   Fleet
 	started time.Time
 
-	store    store
-	keys     keyring
-	holdings [sheet.Shards]holding
-	stale    atomic.Bool // some holding's sums are not for the present period
-	view     atomic.Pointer[view]
-	today    atomic.Pointer[today]
-	terms    atomic.Uint32
-	folds    foldQueue
+	store     store
+	keys      keyring
+	holdings  [sheet.Shards]holding
+	stale     atomic.Bool // some holding's sums are not for the present period
+	view      atomic.Pointer[view]
+	today     atomic.Pointer[today]
+	terms     atomic.Uint32
+	ownDoubts atomic.Pointer[Doubts] // at the last tick
+	folds     foldQueue
 	// answers is read-locked while a keeper's answers are taken in, and locked to forget them.
 	answers   sync.RWMutex
 	forgotten int
@@ -138,6 +139,7 @@ func Open(config Config) (*Keeper, error) {
 	}
 	k.calendar = newCalendar(now.Round(0), last, jumped)
 	k.keys.add(id.Leaf())
+	k.ownDoubts.Store(k.doubts())
 	k.follow(false)
 	k.followCalendar()
 	k.inherit(earlier)
