@@ -186,10 +186,10 @@ func (r *setupRun) start(cmd *cobra.Command, program []byte) error {
 	if err := r.server.Start(r.nodes); err != nil {
 		return err
 	}
-	if err := r.awaitNodes(cmd); err != nil {
+	if err := r.admitOperator(cmd); err != nil {
 		return err
 	}
-	if err := r.admitOperator(cmd); err != nil {
+	if err := r.awaitNodes(cmd); err != nil {
 		return err
 	}
 	if r.upgrade {

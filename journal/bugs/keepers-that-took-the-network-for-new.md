@@ -15,14 +15,17 @@
 
 **Fix.** Relays already keep a signed list of the exits' port records, which names every exit that has run. Exits now pass those names to each other.
 If none of a shard's keepers can fill the others, they wait until they have caught up with the records, and then for every exit on that list.
-A missing exit is passed over only if it is no keeper, an exit that once had the shard has answered, and some exit has run all along. The missing one cannot then have served alone.
+A missing exit is passed over only if it is the only one, is no keeper, an exit that once had the shard has answered, and some exit has run all along. The missing one cannot then have served alone.
 
 That also covers a network's first exit on an empty disk, and an exit that served alone while all three keepers were down.
 
 A tester of this fix, a model, found that it believed relays which had been away themselves (`standby-server-taken-for-never-run`). A spare server had started, served and died meanwhile.
 The list now counts for nothing after an absence that all the answering exits share. `TestAnExitMayHaveStartedWhileAllOthersWereAway` was seen to fail before that.
+The same tester showed that two missing exits can have all of a count, though another has run all along (`keepers-vouch-while-stand-ins-are-down`, `new-exits-vouch-beside-one-that-stayed`).
+Our first rule passed over any number. `TestKeepersThatWereAwayVouchForNothingWhileTheirStandInsAreDown` was seen to fail with it.
 
 **Cost.** If every exit has been down and one stays down or has never started, all reads and resets of use wait until it is back or retired. Before, only those of the accounts that it keeps did.
+With two exits down, so do those of accounts whose keepers are all new or have all been away.
 While no relay has called, a silent exit counts as one that has run. The reply to a hello has a new field.
 
 **What remains.** Keepers of an earlier release still vouch as they did. If the relays lose their disks together with the exits that answer, no node knows that the missing exit has run.

@@ -12,6 +12,9 @@
 
 To leave the firewall off after a private login lost, since the exits' ports would then answer scans.
 
+A tester of the first fix, a model, found that it came after the wait for the exits, which never ends well if sshd forbids forwarding (`setup-private-link-without-forwarding`).
+It now comes first, so the manual's cure for such a server works. `TestAPrivateLinkWithNoForwardingNeedsOnlyARestartOfAnExit` was seen to fail before that.
+
 **Cost.** A run can end with status 0 and no invite, and then says why. A first run over a private link signs the exits' settings twice.
 
 The four tests were seen to fail without the fixes.

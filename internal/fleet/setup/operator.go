@@ -9,14 +9,19 @@ import (
 	"strings"
 	"time"
 
+	"larchway.example/larchway/internal/base/ctxtime"
 	"larchway.example/larchway/internal/fleet"
 )
 
-// probeCalls is how many connections tell this computer from a relay's users.
-const probeCalls = 7
+const (
+	// probeCalls is how many connections tell this computer from a relay's users.
+	probeCalls = 7
+	// probeWait allows for a relay that has just been started.
+	probeWait = 15 * time.Second
+)
 
 // FindOperator is for a login over a private link or the other family, whose source is not that of the operator's commands.
-// It calls the server's running relay, and asks the server where that came from. If it reports true, the nodes must be signed again.
+// It calls the server's relay, and asks the server where that came from. If it reports true, the nodes must be signed again.
 func (s *Server) FindOperator(ctx context.Context, nodes []Node) (found bool, err error) {
 	i := slices.IndexFunc(nodes, func(n Node) bool { return n.Role == fleet.RoleRelay })
 	if i < 0 || s.proxied() || isPublic(s.operator) && s.operator.Is4() == s.Addr.Is4() {
@@ -27,13 +32,14 @@ func (s *Server) FindOperator(ctx context.Context, nodes []Node) (found bool, er
 	if err != nil {
 		return false, err
 	}
-	dialer := net.Dialer{Timeout: 8 * time.Second}
-	for range probeCalls {
-		conn, err := dialer.DialContext(ctx, "tcp", relay.String())
-		if err != nil {
-			return false, ctx.Err() // CheckPorts will tell of it
+	dialer := net.Dialer{Deadline: time.Now().Add(probeWait)}
+	for calls := 0; calls < probeCalls; {
+		if conn, err := dialer.DialContext(ctx, "tcp", relay.String()); err == nil {
+			defer conn.Close()
+			calls++
+		} else if time.Now().After(dialer.Deadline) || !ctxtime.Sleep(ctx, time.Second/4) {
+			return false, ctx.Err() // later checks tell of it
 		}
-		defer conn.Close()
 	}
 	after, err := s.callers(relay.Port())
 	from := onlyProber(before, after)

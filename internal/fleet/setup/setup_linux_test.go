@@ -276,6 +276,18 @@ func TestAnOperatorWhoLogsInOverAPrivateLinkIsAdmittedByTheExits(t *testing.T) {
 	}
 }
 
+func TestAPrivateLinkWithNoForwardingNeedsOnlyARestartOfAnExit(t *testing.T) {
+	testkit.Long(t)
+	w := newWorld(t)
+	testkit.Check(t, w.addServer(1, false, "-o", "DisableForwarding=yes").IP("addr add 10.9.0.2/24 dev eth0\n"))
+	testkit.Check(t, w.desk.IP("addr add 10.9.0.1/24 dev to1\n"))
+	args := "--addr " + first + " ada@10.9.0.2"
+	if _, _, err := w.run(bedtest.Binary(t), strings.Fields("setup "+args)...); err != nil {
+		w.onServer(first, "systemctl restart larchway-exit@e1")
+		w.setUp(args)
+	}
+}
+
 func TestAServerThatIsFullCanBeUpgraded(t *testing.T) {
 	w := newWorld(t)
 	w.addServer(1, false)

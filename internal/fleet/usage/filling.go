@@ -106,13 +106,11 @@ func (k *Keeper) enoughHaveGiven(v *view, s sheet.Shard) bool {
 			had, stayed, returned = had || doubts.Lapsed.has(s), stayed || !doubts.Unfilled.hasAll(), returned || doubts.Lapsed != shardBits{}
 		}
 	}
-	return v.ready && !slices.ContainsFunc(silent, func(id fleet.NodeID) bool {
-		if slices.Contains(v.unstarted, id) {
-			return returned && !stayed // it may have started while all that answer were away, with their relays
-		}
-		// While some exit stayed, no other served alone. So what was counted since one of these had the shard is not only at a silent exit.
-		return v.keeps(id, s) || !had || !stayed
-	})
+	if stayed || !returned { // or else one may have started while all that answer were away, with their relays
+		silent = slices.DeleteFunc(silent, func(id fleet.NodeID) bool { return slices.Contains(v.unstarted, id) })
+	}
+	// While some exit stayed, each count reached two. So what was counted since one of these had the shard is not only at one silent exit.
+	return v.ready && (len(silent) == 0 || len(silent) < leastReached && had && stayed && !v.keeps(silent[0], s))
 }
 
 // Doubts are the shards that an exit has not been given in full, and those of them that it had before an absence or a change of keepers.
@@ -149,8 +147,11 @@ func (k *Keeper) wasAway(now time.Time) bool {
 
 // forgetFilled must follow a new epoch, in which every peer owes again.
 func (k *Keeper) forgetFilled() {
-	for s := range k.holdings {
-		k.holdings[s].lapse()
+	v, hasRun := k.view.Load(), k.ranAt.Load() != 0
+	for s := range sheet.Shard(sheet.Shards) {
+		if k.holdings[s].lapse(); hasRun && v.keeps(k.self, s) {
+			k.holdings[s].lapsed.Store(true)
+		}
 	}
 }
 
@@ -201,10 +202,13 @@ func (k *Keeper) saveRanAt(at int64) {
 	}
 }
 
-func (k *Keeper) loadFilled(note []byte) {
+func (k *Keeper) loadRanAt() {
 	if at, _ := os.ReadFile(k.ranAtPath()); len(at) == 8 {
 		k.ranAt.Store(int64(binary.BigEndian.Uint64(at)))
 	}
+}
+
+func (k *Keeper) loadFilled(note []byte) {
 	copy(k.filled[1][:], note[copy(k.filled[0][:], note):])
 	for s := range sheet.Shard(sheet.Shards) {
 		k.holdings[s].wasFilled.Store(k.filled[0].has(s))

@@ -362,9 +362,16 @@ func TestAnExitThatHasNeverStartedHoldsUpNoCount(t *testing.T) {
 }
 
 func TestAnExitMayHaveStartedWhileAllOthersWereAway(t *testing.T) {
-	for _, exits := range []int{1, 2, 4} {
+	for _, exits := range []int{1, 2, 3, 4} {
 		t.Run(fmt.Sprint(exits), func(t *testing.T) {
 			withFleet(t, exits, func(r *rig) {
+				if exits == 3 { // these never get to vouch before they go
+					r.locked(func() { r.behind = true })
+					for _, e := range r.all() {
+						e.crash()
+						r.start(e.self, "")
+					}
+				}
 				settle()
 				spare, away := r.add(), r.all()
 				for _, e := range away {
@@ -373,7 +380,7 @@ func TestAnExitMayHaveStartedWhileAllOthersWereAway(t *testing.T) {
 				r.start(spare, "").countForMany(1000)
 				settle()
 				r.exit(spare).crash()
-				r.locked(func() { r.started = r.started[:exits] }) // the relays that it had are down too
+				r.locked(func() { r.started, r.behind = r.started[:exits], false }) // the relays that it had are down too
 				for _, e := range away {
 					r.start(e.self, e.dir)
 				}
@@ -382,6 +389,35 @@ func TestAnExitMayHaveStartedWhileAllOthersWereAway(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestKeepersThatWereAwayVouchForNothingWhileTheirStandInsAreDown(t *testing.T) {
+	withFleet(t, 6, func(r *rig) {
+		settle()
+		keepers, others := r.keepersOf(ada.ID)
+		var away []*exit
+		for _, id := range keepers {
+			away = append(away, r.exit(id))
+			r.exit(id).crash()
+		}
+		r.exit(others[0]).Count(ada.ID, 1000, 0)
+		settle()
+		for _, id := range others {
+			if sheets, _ := r.exit(id).holds(); sheets > 0 {
+				r.exit(id).crash()
+			}
+		}
+		if len(r.all()) == 0 {
+			r.Fatal("no exit has stayed")
+		}
+		for _, e := range away {
+			r.start(e.self, e.dir)
+		}
+		settle()
+		if sum, whole := r.exit(keepers[0]).SumOf(ada.ID); whole && sum.Total != 1000 {
+			r.Errorf("it vouches for %d bytes", sum.Total)
+		}
+	})
 }
 
 func TestADeadExitHoldsUpOnlyTheCountsThatItKeeps(t *testing.T) {

@@ -27,7 +27,7 @@ type holding struct {
 	sums sums
 	// filled is as vouches last found, and wasFilled may be from an earlier run.
 	filled, wasFilled atomic.Bool
-	// lapsed says that the shard was filled before an absence or a change of keepers, and has not been since.
+	// lapsed says that the shard was kept before an absence, or filled before a change of keepers, and has not been filled since.
 	lapsed atomic.Bool
 }
 

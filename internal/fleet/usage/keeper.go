@@ -179,6 +179,7 @@ func runAfter(run uint64) uint64 { return run + 1 + rand.Uint64N(1<<runNoise) }
 
 func (k *Keeper) load() (last, jumped sheet.Hour, err error) {
 	var loaded []*held
+	k.loadRanAt()
 	skipped, err := k.store.load(func(name string, value []byte) {
 		if name == filledNote {
 			k.loadFilled(value)
