@@ -259,9 +259,13 @@ func isAiling(health string) bool {
 	return health == operator.HealthDiskFault || health == operator.HealthBehind || health == operator.HealthOutdated
 }
 
+// settleTime lets a node finish a move or a reload before it is given another.
+const settleTime = 3 * directory.NewsTime
+
 // accepts reports whether a node's health lets the run go on. An upgrade may be the cure of a fault.
-func (r *setupRun) accepts(health string) bool {
-	return health == operator.HealthOK || health == operator.HealthFull || health == operator.HealthDraining || r.upgrade && isAiling(health)
+func (r *setupRun) accepts(health string, waited time.Duration) bool {
+	return health == operator.HealthOK || health == operator.HealthFull ||
+		waited > settleTime && (health == operator.HealthDraining || r.upgrade && isAiling(health))
 }
 
 func (r *setupRun) awaitNodes(cmd *cobra.Command) error {
@@ -272,7 +276,7 @@ func (r *setupRun) awaitNodes(cmd *cobra.Command) error {
 	restarted := map[fleet.NodeID]bool{}
 	for start := time.Now(); ctxtime.Sleep(cmd.Context(), time.Second/4); {
 		health := o.Survey(cmd.Context()).Health()
-		i := slices.IndexFunc(r.nodes, func(n setup.Node) bool { return !r.accepts(health[n.ID]) && n.State == fleet.Active })
+		i := slices.IndexFunc(r.nodes, func(n setup.Node) bool { return !r.accepts(health[n.ID], time.Since(start)) && n.State == fleet.Active })
 		if i < 0 {
 			return nil
 		}

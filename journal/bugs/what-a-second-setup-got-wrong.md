@@ -15,6 +15,9 @@ To leave the firewall off after a private login lost, since the exits' ports wou
 A tester of the first fix, a model, found that it came after the wait for the exits, which never ends well if sshd forbids forwarding (`setup-private-link-without-forwarding`).
 It now comes first, so the manual's cure for such a server works. `TestAPrivateLinkWithNoForwardingNeedsOnlyARestartOfAnExit` was seen to fail before that.
 
+After the fifth fix, the upgrade in `TestAServerIsStillKnownAfterItsRelayHasMovedToItsOtherAddress` failed once. Its message was lost, and 66 more runs passed, so the cause is not known.
+We suspect a reload of a relay that was still moving, and `setup` now gives a fault 12 s to pass before it goes on.
+
 **Cost.** A run can end with status 0 and no invite, and then says why. A first run over a private link signs the exits' settings twice.
 
 The four tests were seen to fail without the fixes.
