@@ -19,3 +19,5 @@ In the stall the kernel dropped segments. Their sender then backs off for up to 
 **Cost.** The last row. A stalled upload holds about 50 KB more in the kernel, and a connection whose server spoke first keeps its 768 KB.
 
 **Test.** `TestAnIntakeNeverShrinksItsBuffer`, seen to fail both ways without the fix.
+
+A tester of this fix, a model, ran eight uploads on 4 Mbit/s, once each way. They were 1.6 to 3.0 MB ahead, against 1.5 to 2.3 before. Where the server spoke first they were 3.3 to 5.0 MB ahead, against 1.5 to 4.0.

@@ -15,6 +15,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
 	"gvisor.dev/gvisor/pkg/waiter"
 
+	"larchway.example/larchway/internal/base/ctxtime"
 	"larchway.example/larchway/internal/sys/tcpsock"
 )
 
@@ -132,7 +133,10 @@ func (c *conn) Cut() uint64 {
 	c.meter.hold()
 	ctx, cancel := context.WithTimeout(context.Background(), cutWait)
 	defer cancel()
-	p := c.poll(ctx, func() bool { _, _, quiet := c.meter.progress(); return quiet })
+	c.poll(ctx, func() bool { _, _, quiet := c.meter.progress(); return quiet })
+	for c.meter.awaitsReset() && ctxtime.Sleep(ctx, cutWait/30) {
+	}
+	p, _ := c.Progress()
 	_ = c.Abort()
 	c.meter.link.enqueue(outgoing{reset: c.meter})
 	return p.Acked

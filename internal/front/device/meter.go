@@ -66,6 +66,7 @@ type meter struct {
 	short      int
 	pack       func()
 	resetAt    time.Time
+	resetAcked bool // one of its resets has said how much it got
 }
 
 func newMeter(link *link, pair socketPair) *meter {
@@ -86,7 +87,7 @@ func (m *meter) inbound(segment header.TCP) {
 		m.resetAt = time.Now()
 		// It may be the only acknowledgement of the last bytes that the application read.
 		if ack := offsetNear(m.acked, m.ours, segment.AckNumber()); m.open && flags.Contains(header.TCPFlagAck) && ack <= m.sent {
-			m.acked = max(m.acked, min(ack, m.finSent))
+			m.acked, m.resetAcked = max(m.acked, min(ack, m.finSent)), true
 		}
 	}
 	if !m.open || flags&(header.TCPFlagSyn|header.TCPFlagRst|header.TCPFlagAck) != header.TCPFlagAck {
@@ -274,6 +275,14 @@ func (m *meter) progress() (acked uint64, end, quiet bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return uint64(min(m.acked, m.finSent)), m.acked > m.finSent, m.acked == m.sent
+}
+
+// awaitsReset reports whether the application has reset without saying how much it got.
+// Its closed socket answers so, and on a radio link that can overtake the reset of the close itself.
+func (m *meter) awaitsReset() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return !m.resetAt.IsZero() && !m.resetAcked && m.acked < min(m.sent, m.finSent)
 }
 
 // ended reports whether a FIN has arrived with all before it, and whether all that is read.

@@ -2,8 +2,16 @@ package device
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"gvisor.dev/gvisor/pkg/tcpip"
+	"gvisor.dev/gvisor/pkg/tcpip/adapters/gonet"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
+	"gvisor.dev/gvisor/pkg/waiter"
+
+	"larchway.example/larchway/internal/base/testkit"
 )
 
 func TestAProgramsResetSaysHowMuchItGot(t *testing.T) {
@@ -25,5 +33,45 @@ func TestAProgramsResetSaysHowMuchItGot(t *testing.T) {
 		if got, end, _ := m.progress(); got != uint64(tc.got) || end {
 			t.Errorf("after %+v it counts %d bytes, and a clean end: %v", tc, got, end)
 		}
+		if waits := m.awaitsReset(); waits != (tc.got == 0) {
+			t.Errorf("after %+v it waits for another reset: %v", tc, waits)
+		}
 	}
+}
+
+// A resetEndpoint is one whose application has reset it.
+type resetEndpoint struct{ tcpip.Endpoint }
+
+func (resetEndpoint) State() uint32 { return uint32(tcp.StateError) }
+func (resetEndpoint) Abort()        {}
+func (resetEndpoint) Close()        {}
+
+// cutAfterResets returns what Cut counts of 100 bytes that the application has read, given its resets, 10 ms apart.
+func cutAfterResets(resets ...header.TCPFlags) uint64 {
+	m := newMeter(&link{out: make(chan outgoing, 1)}, socketPair{})
+	m.open, m.sent = true, 100
+	for i, flags := range resets {
+		segment := make(header.TCP, header.TCPMinimumSize)
+		segment.Encode(&header.TCPFields{AckNum: 100, DataOffset: header.TCPMinimumSize, Flags: flags})
+		defer time.AfterFunc(time.Duration(i)*10*time.Millisecond, func() { m.inbound(segment) }).Stop()
+	}
+	synctest.Wait()
+	return (&conn{TCPConn: gonet.NewTCPConn(new(waiter.Queue), resetEndpoint{}), ep: resetEndpoint{}, meter: m}).Cut()
+}
+
+func TestACutWaitsForAResetThatWasOvertaken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if n := cutAfterResets(header.TCPFlagRst, header.TCPFlagRst|header.TCPFlagAck); n != 100 {
+			t.Errorf("it counts %d bytes of the 100 that were read", n)
+		}
+	})
+}
+
+func TestACutCountsWhatAGuestReadThoughItsResetIsLost(t *testing.T) {
+	testkit.KnownIssue(t, `it counts 0 bytes`, "down_delivered can be too low for a guest whose reset is lost")
+	synctest.Test(t, func(t *testing.T) {
+		if n := cutAfterResets(header.TCPFlagRst); n != 100 {
+			t.Errorf("it counts %d bytes of the 100 that were read", n)
+		}
+	})
 }
