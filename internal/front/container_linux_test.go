@@ -180,6 +180,8 @@ func TestAChattyServerCostsAContainersClosedUploadNothing(t *testing.T) {
 	}
 	c, app, p := placements[0].pair(t)
 	leaveOrphan(t)
+	ft.Send(t, p.Down(), ".") // which widens the window, and so must come before it is filled
+	ft.Expect(t, c, ".")
 	sent := fillKernel(t, c)
 	testkit.Check(t, c.SetDeadline(time.Now().Add(ft.Timeout)))
 	for began := time.Now(); time.Since(began) < time.Second; {
