@@ -3,10 +3,13 @@ package main
 import (
 	"errors"
 	"fmt"
+	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
 )
 
@@ -55,6 +58,23 @@ func TestARepeatThatFailsTooExtendsNoAccountTwice(t *testing.T) {
 	d.startExit("e1")
 	d.run(extension)
 	d.contains("ada's expiry", d.run("user list"), "2090-01-31")
+	d.contains("bob's expiry", d.run("user list"), "2091-01-31")
+}
+
+func TestARepeatExtendsAnAccountWhoseNewExpiryAnEarlierRepeatHadNotHeardOf(t *testing.T) {
+	d := newDeskWithItsExitDown(t)
+	d.run("user add --name bob --expires 2090-01-01")
+	const extension = "user set --name ada --name bob --extend 30d"
+	d.refuses(extension, "no exit has been told")
+	testkit.Check(t, os.CopyFS("shop", os.DirFS("net")))
+	shop := testkit.Must(authority.Open("shop"))
+	defer shop.Close()
+	testkit.Check(t, shop.Amend(testkit.Must(shop.FindUsers("ada")), func(a *fleet.Account) { a.Expires = time.Date(2092, 1, 1, 0, 0, 0, 0, time.UTC) }))
+	d.run("user set --name bob --expires 2091-01-01 --offline")
+	d.refuses(extension, "no exit has been told")
+	testkit.Must(d.startExit("e1").Records().Add(testkit.Must(shop.Entries())...))
+	d.run(extension)
+	d.contains("ada's expiry", d.run("user list"), "2092-01-31")
 	d.contains("bob's expiry", d.run("user list"), "2091-01-31")
 }
 

@@ -9,6 +9,9 @@
 **Fix.** A repeat is known by its accounts and period alone. It extends only those whose expiry was set after the attempt, and notes the attempt anew, so that a further repeat adds nothing.
 An attempt that the last release left unfinished is still recognised.
 
+A tester of this fix, a model, found that the new note hid a setting of which the folder had yet to hear (`second-failed-repeat-drops-extension`). A repeat now also extends any account whose setting is later than its last increase.
+`TestARepeatExtendsAnAccountWhoseNewExpiryAnEarlierRepeatHadNotHeardOf` was seen to fail before that.
+
 **Cost.** None that we know of.
 
 **Tests.** `TestOneAccountsNewExpiryHasNoOtherExtendedTwice` and `TestARepeatThatFailsTooExtendsNoAccountTwice` were seen to fail without the fix.

@@ -36,6 +36,13 @@ func (s Cells) ExpirySet() uint64 {
 	return c.Stamp
 }
 
+// ExpiryOverruled reports whether the expiry has been set outright since it was last increased.
+func (s Cells) ExpiryOverruled() bool {
+	_, increase, _ := tracesOf(Expires)
+	c, _ := s.Get(increase)
+	return s.ExpirySet() > c.Stamp
+}
+
 // Setting returns the cells to write for terms that are set outright.
 func (s Cells) Setting(terms []Cell) []Cell {
 	for _, c := range terms {
