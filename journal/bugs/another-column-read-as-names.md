@@ -18,6 +18,6 @@ To refuse every such column lost, since a file headed `email,plan` has always wo
 With `Kunde,Email` the addresses were still read, since no list has every language's words. The reader now looks at the cells too.
 It refuses a column of addresses or ids if another, in the first 100 rows, mostly has different values that could be names. A few English headings, such as `plan` and `notes`, are known not to be of names.
 
-**Cost.** A very short file with a column of plans under an unknown heading is refused, until the right column is headed `name`.
+**Cost.** A very short file with a column of plans or remarks under a heading that is not on that list is refused, until the right column is headed `name`.
 
 **Test.** `TestAddressesAreNotTakenForNamesUnderAnUnknownHeading` was seen to fail without this.

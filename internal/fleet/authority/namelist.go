@@ -23,7 +23,7 @@ var (
 	detailPattern = regexp.MustCompile(`(?i)ids?$|mail|phone`)
 	rivalPattern  = regexp.MustCompile(`(?i)name|^(customers?|clients?|subscribers?|telegram|nick)$|[^\p{Latin}\PL]`)
 	// Under a heading that is not of otherPattern, a column whose cells are of namePattern and mostly differ is a rival too.
-	otherPattern     = regexp.MustCompile(`(?i)^(plans?|tariffs?|pools?|teams?|groups?|departments?|roles?|status|country|city|notes?|comments?)$`)
+	otherPattern     = regexp.MustCompile(`(?i)^(plans?|tariffs?|pools?|teams?|groups?|departments?|roles?|status|country|city|notes?|comments?|reasons?|paid|active|quota|expires|expiry|dates?)$`)
 	namePattern      = regexp.MustCompile(`^[\pL@]`)
 	rowNumberPattern = regexp.MustCompile(`^\d{1,3}$`)
 

@@ -102,6 +102,7 @@ func TestAddressesAreNotTakenForNamesUnderAnUnknownHeading(t *testing.T) {
 	for _, text := range []string{
 		"Tarif,Email\ngold,a@b.c\ngold,d@e.f\n", "email,plan\na@b.c,gold\nd@e.f,free\n", "Email,Bis,Menge\na@b.c,2030-01-01,5GB\nd@e.f,2031-01-01,9GB\n",
 		"email,link\na@b.c,larchway://AAAA\nd@e.f,larchway://BBBB\n", "email,Bemerkung\na@b.c,neu\nd@e.f\n",
+		"email,paid,reason,quota,expires\na@b.c,yes,spam,none,Jan 5 2030\nd@e.f,no,left,half,Feb 5 2030\n",
 	} {
 		if names, _, err := ReadNames(strings.NewReader(text)); !slices.Equal(names, []string{"a@b.c", "d@e.f"}) {
 			t.Errorf("%q gives %q, %v", text, names, err)
