@@ -26,6 +26,8 @@ Our first rule passed over any number. `TestKeepersThatWereAwayVouchForNothingWh
 
 **Cost.** If every exit has been down and one stays down or has never started, all reads and resets of use wait until it is back or retired. Before, only those of the accounts that it keeps did.
 With two exits down, so do those of accounts whose keepers are all new or have all been away.
+That tester counted the service's 503s for 100 accounts, once each, when replacements were added before the dead exits were retired. With a dead server there were 21, against 10 before the fix.
+With one of three exits dead and three added there were 16, against none. That was before the two repairs above, which can only add to them. `node retire` ends them.
 While no relay has called, a silent exit counts as one that has run. The reply to a hello has a new field.
 
 **What remains.** Keepers of an earlier release still vouch as they did. If the relays lose their disks together with the exits that answer, no node knows that the missing exit has run.

@@ -169,11 +169,18 @@ func TestAnApplicationThatCameToNothingHoldsUpNobodyForLong(t *testing.T) {
 	}
 }
 
-func TestADeviceKeepsItsPlaceWhileItChangesExits(t *testing.T) { expectAPlaceKeptFor(t, time.Second) }
+func TestADeviceKeepsItsPlaceWhileItChangesExits(t *testing.T) {
+	expectAPlaceKeptFor(t, time.Second, true)
+}
 
 func TestADeviceKeepsItsPlaceThoughItIsSlowToChangeExits(t *testing.T) {
 	testkit.KnownIssue(t, `had been refused took it`, "a device beyond an account's limit can be served while another is offline, or slow to change exits")
-	expectAPlaceKeptFor(t, 3*time.Second)
+	expectAPlaceKeptFor(t, 3*time.Second, true)
+}
+
+func TestADeviceKeepsItsPlaceFromAClientOfAnEarlierRelease(t *testing.T) {
+	testkit.KnownIssue(t, `had been refused took it`, "a client of an earlier release does not say that it was refused, and can take the place of a device that is changing exits")
+	expectAPlaceKeptFor(t, time.Second, false)
 }
 
 func meterWithAPlaceJustLeft() *Meter {
@@ -185,10 +192,10 @@ func meterWithAPlaceJustLeft() *Meter {
 	return m
 }
 
-func expectAPlaceKeptFor(t *testing.T, move time.Duration) {
+func expectAPlaceKeptFor(t *testing.T, move time.Duration, saysRefused bool) {
 	m, now := meterWithAPlaceJustLeft(), int64(9000)
 	for ; now < 9000+move.Milliseconds(); now += 10 {
-		if lost, settled := m.Apply(ada.ID, Seat{ID: 4, Since: now, WasRefused: true}, 1); settled && !lost {
+		if lost, settled := m.Apply(ada.ID, Seat{ID: 4, Since: now, WasRefused: saysRefused}, 1); settled && !lost {
 			t.Error("a device that had been refused took it")
 			return
 		}
