@@ -237,6 +237,19 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [Node.js took a short download that was cut for a whole one](bugs/a-short-download-that-node-took-for-whole.md)
 - [With no standby, an upload lost its end](bugs/an-uploads-end-with-no-standby.md)
 - [A flood of uploads to two names got 502](bugs/uploads-to-two-names.md)
+- [With no standby, a closed stream that nobody read was kept for ever](bugs/a-closed-stream-that-stood-with-no-standby.md)
+- [A closed upload that an outage had held up was called aborted](bugs/a-closed-upload-that-was-called-aborted.md)
+- [A block of a family hid the block of a range](bugs/a-familys-block-hid-a-ranges.md)
+- [A look-up that was given up was logged as a program's reset](bugs/a-look-up-that-was-logged-as-a-reset.md)
+- [Uploads that began in an outage stood still after it, or never arrived](bugs/a-receive-buffer-that-shrank.md)
+- [A write after a cut succeeded if the server had just said something](bugs/a-write-after-a-farewell.md)
+- [The HTTP proxy refused some answers that curl takes](bugs/answers-that-the-http-proxy-refused.md)
+- [Direct connections that failed after a pause of 1,000 s](bugs/direct-connections-after-long-pauses.md)
+- [A program in a container lost a closed upload, or took a cut for an end](bugs/programs-in-containers.md)
+- [A SOCKS association hears one port, and ends at a half-close](bugs/socks-udp-and-its-rfc.md)
+- [`down_delivered` was too low after a reset from the machine's own address](bugs/the-offset-after-a-programs-reset.md)
+- [`down_delivered` was not what a plain HTTP program had got](bugs/the-offset-of-a-rewritten-answer.md)
+- [A flood of uploads over hundreds of connections got 502](bugs/uploads-to-many-names.md)
 
 ### The whole device
 
@@ -310,6 +323,12 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [A real host such as `nas.lan.corp.example` was not found](bugs/a-real-host-called-lan.md)
 - [A list's heading, or a rule for senders, sent sites direct](bugs/headings-and-sources-in-lists.md)
 - [Traffic that `--tun` dropped](bugs/traffic-that-tun-drops.md)
+- [A guest passed the firewall by a site's direct rule](bugs/a-guests-firewall-sees-the-host.md)
+- [A packet that a mark routed again left in the clear](bugs/a-mark-routes-a-packet-again.md)
+- [Under `--tun`, a recursive resolver finds nothing](bugs/a-resolver-that-starts-from-the-root.md)
+- [`--tun` dropped connections to a local cluster's services](bugs/a-service-that-the-firewall-translates.md)
+- [`down_delivered` was too low when a program behind `--tun` reset](bugs/the-offset-after-a-reset-at-the-device.md)
+- [A provider's hosts heard the user's address from the exit](bugs/what-the-uplinks-hosts-heard-from-the-exit.md)
 
 ### Sessions and dials
 
@@ -411,6 +430,10 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [Requests waited over a minute while the only exit drained](bugs/the-only-exit-restarts.md)
 - [Two attempts to shorten a new process's wait for a dial (open)](bugs/two-attempts-at-quicker-first-dials.md)
 - [Traffic stayed on a second uplink that had the first one's address](bugs/two-uplinks-with-one-address.md)
+- [Two attempts at the stalls behind a throttled last carrier](bugs/a-backlog-sent-into-a-throttle.md)
+- [A dead modem was taken for a VPN](bugs/a-modem-taken-for-a-vpn.md)
+- [Datagrams overtake those that a relay holds](bugs/datagrams-behind-a-held-relay.md)
+- [Three late dials, and an attempt at each](bugs/three-late-dials.md)
 
 ### Exits
 
@@ -473,6 +496,12 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [Under gVisor, an exit fell asleep in a transfer](bugs/a-loop-that-slept-under-gvisor.md)
 - [A retired server that came back served revoked accounts](bugs/a-retired-server-that-comes-back.md)
 - [A server that was down while the other exits were replaced never found the new ones](bugs/a-server-that-missed-a-change-of-exits.md)
+- [Strangers can see an exit's control port](bugs/a-control-port-that-strangers-see.md)
+- [A refused device took the place of one that was changing exits](bugs/a-place-taken-during-a-move.md)
+- [A second connection waited twice for a silent resolver](bugs/a-second-wait-for-a-silent-resolver.md)
+- [After a crash, one account used up a server's UDP ports](bugs/an-advance-after-a-crash.md)
+- [Keepers that were new or wiped took the network to be new](bugs/keepers-that-took-the-network-for-new.md)
+- [A keeper vouched for no use while the month turned](bugs/no-use-while-the-month-turns.md)
 
 ### Upgrades and relays
 
@@ -515,6 +544,10 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [A relay that came back gave its cells' addresses to others](bugs/a-returning-relay-mixed-cells.md)
 - [Two attempts for cells that have no witness or no room](bugs/cells-with-no-witness-or-no-room.md)
 - [An ICMP error dropped later datagrams](bugs/icmp-dropped-later-datagrams.md)
+- [Relays did not keep the revocation of an admin](bugs/an-admins-revocation-on-no-relay.md)
+- [An expiry during a stop of the service cost an address](bugs/an-expiry-during-a-stop.md)
+- [Four attempts for accounts that are as new as the censor's](bugs/newer-accounts-beside-an-enrolling-censor.md)
+- [An account that got no lifeline got no cell either](bugs/no-lifeline-and-no-cell.md)
 
 ### The operator's commands
 
@@ -569,6 +602,11 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [The oldest relays of a very large fleet were shut out](bugs/relays-that-no-file-had.md)
 - [`setup` took an address for a server](bugs/setup-knew-a-server-by-one-address.md)
 - [Two databases that each reached half of the exits lost an extension](bugs/two-databases-with-half-of-the-exits-each.md)
+- [A link was made just before the exits were told](bugs/a-link-made-before-the-exits-were-told.md)
+- [One account's new expiry had the rest of a list extended twice](bugs/a-list-extended-twice.md)
+- [A node that was recovered from an old file lost its later settings](bugs/a-recovered-file-undid-settings.md)
+- [Files that Windows had rewritten were called damaged](bugs/files-that-windows-rewrote.md)
+- [Five faults of `setup`](bugs/what-a-second-setup-got-wrong.md)
 
 ### Tests and the checker
 
