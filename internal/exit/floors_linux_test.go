@@ -106,6 +106,7 @@ func burstAfterIdling(t *testing.T, squeeze func(*memory)) uint32 {
 	st := p.open(site, "request")
 	p.until("the connection", func() bool { return len(accepted) > 0 })
 	c, got, buf := <-accepted, 0, make([]byte, 1<<20)
+	p.until("the request", func() bool { return tcpInfo(c).Bytes_received > 0 }) // until then the exit's socket may change its descriptor
 	growFarBuffer(t, c, 512<<10)
 	go func() { _, _ = c.Write(make([]byte, warmUp)) }()
 	for got < warmUp {

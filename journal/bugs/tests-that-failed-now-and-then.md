@@ -28,7 +28,8 @@
 | `TestAQuietLANNeedNotWaitForTheNextAdvertisement` | Twice | It took a kernel's own router solicitation for the client's | It passes over those from a link-local address, and still demands the client's |
 | `TestAQuietLANsSubnetOutlastsAShortBreak` | Once | Probably the link went down before the guard had read the count of its host's one packet. A mend that replaces the counters loses what they counted since it read them. That is not proven | The subnet must be reachable before the break. 0 of 100 since |
 | `TestAHoldEndsAtItsFirstUseAfterASeizure` | 1 of 2 | The seized exit heard of its retirement and rightly ended, which the bed took for a crash | The test tells the bed of that end |
-| `TestAnIdleStreamsWindowIsHonouredWhenAllMemoryIsOut` | Once, and 3 of 120 with stops of up to 1 s | It looked once, 3 s after the burst. In both failures that `ss` watched, the exit had already enlarged the buffer, and the sender's next try was due within about a second | The exit must still have made room within the 3 s. Only then does the test wait for that try. 1 of 120 still failed with those stops, which take 85% of the time, and 0 of 20 without. With the buffer left small, the two ordinary tests fail 5 of 5 |
+| `TestAnIdleStreamsWindowIsHonouredWhenAllMemoryIsOut` | Once, and 3 of 120 with stops of up to 1 s | It looked once, 3 s after the burst. In both failures that `ss` watched, the exit had already enlarged the buffer, and the sender's next try was due within about a second | The exit must still have made room within the 3 s. Only then does the test wait for that try. That failure did not come back in 120 runs with those stops, of which 16 skipped. With the buffer left small, the two ordinary tests fail 5 of 5 |
+| The same, in its set-up | 1 of those 120 | It listed the process's descriptors to find the exit's socket, just as the exit moved that to a new one. With both steps slowed, 10 of 10 failed so | It first waits for the request to arrive, and 10 of 10 then pass |
 | `TestSurvey` | Once | It waited for any two nodes to be down, and a slow exit passed for the relay that never started | Both running exits must have answered |
 | The end-to-end package, as root on two cores | Always | It passed Go's limit of ten minutes. Tests with subtests ran one after another | They run together, and the slowest are for CI |
 
