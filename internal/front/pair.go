@@ -157,7 +157,7 @@ func (p *Pair) uploadEnds(ctx context.Context) bool {
 
 // uploadQueued tells an uploader that is short of a processor from one that has nothing to read.
 func (p *Pair) uploadQueued() bool {
-	c, ok := p.app.(*Conn)
+	c, ok := p.app.(interface{ Queued() uint64 })
 	return ok && c.Queued() > 0
 }
 

@@ -14,10 +14,8 @@ const (
 	// lookAfter is how much of an upload passes between two looks at its sender. One that
 	// moves less between two pieces of the download, and has nothing queued, has no backlog.
 	lookAfter = 4 << 10
-	// searchAfter, our narrowest window, is the same for a sender that takes longer to find.
-	searchAfter = 32 << 10
-	// refillLag is how soon a kernel on this machine sends more of a backlog, once there is room.
-	refillLag = 20 * time.Millisecond
+	// refillLag is how soon more of a backlog arrives once there is room, even on a busy machine.
+	refillLag = 250 * time.Millisecond
 
 	// leastDownload is what Node.js reads before it pauses. An application that has read less, and has left
 	// a byte unread for greetingAfter, may be ignoring a greeting, and must find the reset at its next write.
@@ -35,8 +33,8 @@ const (
 func (p *Pair) closedBehindUpload() bool {
 	if !p.orphaned {
 		sent, busy := p.sent.Load(), p.writes.Load()%2 == 1 || p.uploadQueued()
-		if moved := sent - p.lookedAt; busy || moved >= lookAfter {
-			p.lookedAt, p.orphaned = sent, p.peer.Orphan(p.app, busy || moved >= searchAfter && p.writes.idle() < refillLag)
+		if busy || sent-p.lookedAt >= lookAfter {
+			p.lookedAt, p.orphaned = sent, p.peer.Orphan(p.app, busy || p.writes.idle() < refillLag)
 		}
 	}
 	return p.orphaned && !p.app.PeerEnded()

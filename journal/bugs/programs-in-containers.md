@@ -21,24 +21,41 @@ An ordinary user did not, so `larchway-client` sees no container. It listens onl
 
 The kernel walks its whole hash table for each read of such a file, which took 10 to 15 ms on a busy machine with 524,288 buckets. So a table is read for an upload only if all of these hold:
 
-- The upload is backed up, or has moved 32 KiB and still moved in the last 20 ms.
+- The upload is backed up, or has moved 4 KiB and still moved in the last 250 ms.
 - The machine has some closed socket that is still sending. `/proc/net/sockstat` counts those of all namespaces.
 - The connection has spent under a tenth of its time on such reads.
 
 Paused readers that wait for a reset share one read, which again takes about a tenth of the time for each address.
 
-These are a container's connections through `--tun`, while a closed socket lingered. Each figure is the range of three runs, taken in turn, on two cores of a shared machine.
+These are a container's connections through `--tun`, while a closed socket lingered. Each figure is the range of three runs on two cores of a shared machine.
 
-| | Before | With no limit of 20 ms | Now |
-|---|---|---|---|
-| Request of 8 KB, median | 2.0–2.3 ms | 2.0–2.5 ms | 1.7–2.0 ms |
-| Request of 100 KB, answered at once | 3.7–4.0 ms | 9.5–17.0 ms | 8.9–9.7 ms |
-| The same, answered after 40 ms | 44.4–44.6 ms | not measured | 44.5–44.8 ms |
-| Echo of 150 MB | 40–43 MB/s | 39–42 MB/s | 40–41 MB/s |
+| | Before | From 32 KiB | From 32 KiB, and within 20 ms | Now |
+|---|---|---|---|---|
+| Request of 500 bytes, median | 1.8–2.0 ms | 1.7–2.0 ms | 1.6–1.8 ms | 1.7 ms |
+| Request of 8 KB, median | 2.0–2.3 ms | 2.0–2.5 ms | 1.7–2.0 ms | 8.4–9.4 ms |
+| Request of 100 KB, answered at once | 3.7–4.0 ms | 9.5–17.0 ms | 8.9–9.7 ms | 9.8–12.2 ms |
+| The same, answered after 40 ms | 44.4–44.6 ms | not measured | 44.5–44.8 ms | 53.8–54.9 ms |
+| Echo of 150 MB | 40–43 MB/s | 39–42 MB/s | 40–41 MB/s | 37–41 MB/s |
 
-The middle column is from an earlier series. To skip the read once the exit had confirmed the upload gained nothing (11.7–15.7 ms), since the answer came before the confirm.
+Only the first and third columns were taken in turn. To skip the read once the exit had confirmed the upload gained nothing (11.7–15.7 ms), since the answer came before the confirm.
 
 A container's program now also shares the [known cost](a-short-download-that-node-took-for-whole.md) of a reset that waits: with much unread, its first write after a cut succeeds.
+
+## What a tester of the fix found
+
+An independent tester, a model, showed two holes in the first form.
+
+- **`container-row-listed-twice`.** A table that grows while it is read repeats its last rows. Two rows counted as two sockets, so neither was believed, and 4 to 7 of 60 uploads were cut.
+  Rows now count once for each namespace, and 0 of 60 are cut. `TestARowThatATableRepeatsIsOneSocket` was seen to fail without that.
+- **`busy-container-upload-is-cut`.** On two busy cores, an upload with a backlog could look idle. The device now shows what waits in its buffer (`TestAConnectionShowsWhatWaitsToBeRead`, seen to fail),
+  which a stop also heeds, and the limits are wider. Only that case tests the limits. We took the cost above, since the narrower ones lost data.
+
+| A table is read | Uploads cut |
+|---|---|
+| From 32 KiB, within 20 ms | 15 of 398 |
+| Also if the device has bytes queued | 9 of 773 |
+| Also from 16 KiB, within 250 ms | 1 of 1,153 |
+| **From 4 KiB, within 250 ms** | 0 of 2,304 |
 
 ## Tests
 

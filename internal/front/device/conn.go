@@ -113,6 +113,9 @@ func (c *conn) Write(p []byte) (int, error) {
 
 func (c *conn) Written() uint64 { return c.written.Load() }
 
+// Queued returns how many bytes wait to be read.
+func (c *conn) Queued() uint64 { return c.meter.queued() }
+
 func (c *conn) PeerEnded() bool {
 	arrived, _ := c.meter.ended()
 	return arrived

@@ -292,6 +292,12 @@ func (m *meter) ended() (arrived, read bool) {
 	return m.arrived >= m.finArrived, m.read == m.finArrived
 }
 
+func (m *meter) queued() uint64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return uint64(max(0, m.arrived-m.read))
+}
+
 // hold lets no new byte leave.
 func (m *meter) hold() {
 	m.mu.Lock()

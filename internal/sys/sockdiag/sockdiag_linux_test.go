@@ -2,6 +2,8 @@ package sockdiag
 
 import (
 	"net"
+	"net/netip"
+	"os"
 	"os/exec"
 	"testing"
 
@@ -48,3 +50,23 @@ type samePort struct {
 }
 
 func (c samePort) RemoteAddr() net.Addr { return c.from }
+
+func TestARowThatATableRepeatsIsOneSocket(t *testing.T) {
+	const row = "0: 0A00000A:1000 0A01010A:0050 04 00000100:00000007 00:00000000 00000000 0 0 0 1\n"
+	e := ends{netip.MustParseAddrPort("10.0.0.10:4096"), netip.MustParseAddrPort("10.1.1.10:80")}
+	rows := func(tables ...string) []Socket {
+		h := holder{copies: make(map[string]tableCopy)}
+		for i, text := range tables {
+			h.dirs = append(h.dirs, t.TempDir())
+			testkit.Check(t, os.WriteFile(h.dirs[i]+"/tcp", []byte(text), 0o600))
+		}
+		testkit.Check(t, h.read("tcp", e.from.Addr()))
+		return h.copies["tcp"].rows[e]
+	}
+	if got := rows(row + row); len(got) != 1 || got[0] != (Socket{Unread: 7, Orphan: true}) {
+		t.Errorf("one namespace has %v", got)
+	}
+	if got := rows(row, row); len(got) != 2 {
+		t.Errorf("two namespaces have %v", got)
+	}
+}

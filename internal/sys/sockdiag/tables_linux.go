@@ -80,10 +80,14 @@ func (h *holder) read(name string, addr netip.Addr) (failed error) {
 		if err != nil && (name == "tcp" || unix.Access(dir+"/tcp", unix.F_OK) != nil) { // a kernel may lack IPv6
 			failed = err
 		}
+		own := make(map[ends]Socket) // a table that grows while it is read repeats rows
 		for line := range strings.Lines(string(text)) {
 			if e, s, ok := parseRow(line); ok && e.from.Addr() == addr {
-				table.rows[e] = append(table.rows[e], s)
+				own[e] = s
 			}
+		}
+		for e, s := range own {
+			table.rows[e] = append(table.rows[e], s)
 		}
 	}
 	table.staleAt = time.Now().Add(tableShare * time.Since(table.begun))
