@@ -192,6 +192,9 @@ func (r *setupRun) start(cmd *cobra.Command, program []byte) error {
 	if err := r.awaitNodes(cmd); err != nil {
 		return err
 	}
+	if err := r.admitOperator(cmd); err != nil { // the relay may have been slow to start
+		return err
+	}
 	if r.upgrade {
 		if err := r.server.Reload(r.nodes); err != nil {
 			return err

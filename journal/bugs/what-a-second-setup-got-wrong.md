@@ -15,6 +15,8 @@ To leave the firewall off after a private login lost, since the exits' ports wou
 A tester of the first fix, a model, found that it came after the wait for the exits, which never ends well if sshd forbids forwarding (`setup-private-link-without-forwarding`).
 It now comes first, so the manual's cure for such a server works. `TestAPrivateLinkWithNoForwardingNeedsOnlyARestartOfAnExit` was seen to fail before that.
 
+It also comes again after that wait, since another tester, a model, showed that a relay may start later (`setup-private-link-slow-relay-locks-out`). Only that script tests this.
+
 After the fifth fix, the upgrade in `TestAServerIsStillKnownAfterItsRelayHasMovedToItsOtherAddress` failed once. Its message was lost, and 66 more runs passed, so the cause is not known.
 We suspect a reload of a relay that was still moving, and `setup` now gives a fault 12 s to pass before it goes on.
 
