@@ -12,6 +12,10 @@ An attempt that the last release left unfinished is still recognised.
 A tester of this fix, a model, found that the new note hid a setting of which the folder had yet to hear (`second-failed-repeat-drops-extension`). A repeat now also extends any account whose setting is later than its last increase.
 `TestARepeatExtendsAnAccountWhoseNewExpiryAnEarlierRepeatHadNotHeardOf` was seen to fail before that.
 
+Another tester, a model, had the shop set the expiry and then extend it, unaware of the failed command (`repeat-after-shops-setting-and-extension-counts-twice`). Readers then add the command's time after all, and the repeat added it again.
+It no longer does, and `TestARepeatAddsOnlyWhatTheShopHasUndone` was seen to fail before. If the shop then hears of the command's time and extends once more, the row looks as if it had heard before its first extension, and the time still counts twice.
+`TestARepeatAddsNothingThatTheShopHasTakenIntoItsSum` is expected to fail.
+
 **Cost.** None that we know of.
 
 **Tests.** `TestOneAccountsNewExpiryHasNoOtherExtendedTwice` and `TestARepeatThatFailsTooExtendsNoAccountTwice` were seen to fail without the fix.

@@ -95,7 +95,7 @@ func (a *Authority) ExtendOnce(at *Attempts, period string, users []User, extend
 		name, noted := filepath.Base(at.locks[len(at.locks)-1].Path()), notedAttempts(a.batch)
 		if isRepeat {
 			stands := func(u User) bool {
-				return u.ExpirySet <= noted[name] && !a.batch.Row(entry.Accounts, uint64(u.ID)).ExpiryOverruled() // by a setting that came late
+				return !a.batch.Row(entry.Accounts, uint64(u.ID)).ExtensionUndone(noted[name])
 			}
 			if users = slices.DeleteFunc(slices.Clone(users), stands); len(users) == 0 {
 				return nil

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/fleet"
 )
 
@@ -88,4 +89,42 @@ func TestACrossedPaymentOfAnEarlierReleaseCountsInFull(t *testing.T) {
 	if got := row.Merge(earlier).Apply(fleet.Account{}, 0).Expires.Unix(); got != 2137 {
 		t.Errorf("the expiry is %d, want 2137", got)
 	}
+}
+
+// expectOneExtensionAfter has a command add 10 s, and repeat that after some steps of a shop that had not heard of it.
+func expectOneExtensionAfter(t *testing.T, steps ...string) {
+	expiry := func(row Cells) int64 { return row.Apply(fleet.Account{}, 0).Expires.Unix() }
+	shop, want := NewCells(expiryCell(0, 1000)), int64(1010)
+	command := shop.Merge(NewCells(shop.Extension(ByCommands, expiryCell(1, 1010), 10)...))
+	for i, step := range steps {
+		switch at := int64(3 + i); step {
+		case "hears":
+			shop = shop.Merge(command)
+		case "sets":
+			shop, want = shop.Merge(NewCells(shop.Setting([]Cell{expiryCell(at, 2000)})...)), 2010
+		case "extends":
+			shop, want = shop.Merge(NewCells(shop.Extension(ByService, expiryCell(at, expiry(shop)+1), 1)...)), want+1
+		}
+	}
+	row := command.Merge(shop)
+	got := expiry(row)
+	if row.ExtensionUndone(expiryCell(2, 0).Stamp) {
+		got += 10
+	}
+	if got != want {
+		t.Errorf("after the shop %v, a repeat leads to %d, want %d", steps, got, want)
+	}
+}
+
+func TestARepeatAddsOnlyWhatTheShopHasUndone(t *testing.T) {
+	for _, steps := range [][]string{
+		{}, {"sets"}, {"extends"}, {"sets", "extends"}, {"extends", "sets"}, {"hears", "extends"}, {"hears", "sets", "extends"}, {"sets", "hears", "extends"},
+	} {
+		expectOneExtensionAfter(t, steps...)
+	}
+}
+
+func TestARepeatAddsNothingThatTheShopHasTakenIntoItsSum(t *testing.T) {
+	testkit.KnownIssue(t, "a repeat leads to", "the row no longer says whether the shop heard of the extension before or after its own first one")
+	expectOneExtensionAfter(t, "sets", "extends", "hears", "extends")
 }

@@ -36,11 +36,21 @@ func (s Cells) ExpirySet() uint64 {
 	return c.Stamp
 }
 
-// ExpiryOverruled reports whether the expiry has been set outright since it was last increased.
-func (s Cells) ExpiryOverruled() bool {
+// ExtensionUndone reports whether a setting of the expiry has undone a command's extension, which was made by some stamp.
+func (s Cells) ExtensionUndone(made uint64) bool {
 	_, increase, _ := tracesOf(Expires)
-	c, _ := s.Get(increase)
-	return s.ExpirySet() > c.Stamp
+	increasedAt, _, basis := s.trace(increase)
+	setAt := s.ExpirySet()
+	if setAt > increasedAt {
+		return true
+	}
+	knew, _ := binary.Uvarint(basis)
+	if by, ok := s.extenderAt(increasedAt); ok && by == ByService && knew >= setAt {
+		if _, missed := s.crossed(by); missed.added > 0 { // so mended adds it all the same
+			return false
+		}
+	}
+	return setAt > made
 }
 
 // Setting returns the cells to write for terms that are set outright.
