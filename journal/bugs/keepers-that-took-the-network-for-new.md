@@ -30,7 +30,7 @@ That tester counted the service's 503s for 100 accounts, once each, when replace
 With one of three exits dead and three added there were 16, against none. That was before the two repairs above, which can only add to them. `node retire` ends them.
 While no relay has called, a silent exit counts as one that has run. The reply to a hello has a new field.
 
-**What remains.** Keepers of an earlier release still vouch as they did. If the relays lose their disks together with the exits that answer, no node knows that the missing exit has run.
+**What remains.** Keepers of an earlier release still vouch as they did. If the relays lose their disks together with the exits that answer, no node knows that the missing exit has run. `TestTwoWipedKeepersVouchForNothingThoughTheRelaysAreWipedToo` is expected to fail.
 
 **Tests.** `TestTwoWipedKeepersVouchForNothingWhileTheThirdIsDown`, `TestNoKeeperVouchesWhileTheExitThatServedAloneIsDown`, `TestWipedKeepersWaitToHearOfTheOtherExits` and `TestWipedExitsLearnFromARelayWhichExitsHaveRun` were seen to fail without the fix.
 `TestAnExitThatHasNeverStartedHoldsUpNoCount` and `TestADeadExitHoldsUpOnlyTheCountsThatItKeeps` bound the cost.

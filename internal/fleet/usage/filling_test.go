@@ -247,11 +247,23 @@ func TestAWipedKeeperThatKnewOfNoOtherExitAtFirstIsFilledAnew(t *testing.T) {
 }
 
 func TestTwoWipedKeepersVouchForNothingWhileTheThirdIsDown(t *testing.T) {
+	expectNoCountOfTwoWiped(t, false)
+}
+
+func TestTwoWipedKeepersVouchForNothingThoughTheRelaysAreWipedToo(t *testing.T) {
+	testkit.KnownIssue(t, `it vouches for 0 bytes`, "if no node that runs has kept its disk, a dead exit looks like one that has never started")
+	expectNoCountOfTwoWiped(t, true)
+}
+
+func expectNoCountOfTwoWiped(t *testing.T, relaysToo bool) {
 	withFleet(t, 3, func(r *rig) {
 		r.exit(3).Count(ada.ID, 1000, 0)
 		settle()
 		for _, e := range r.all() {
 			e.crash()
+		}
+		if relaysToo {
+			r.locked(func() { r.started = nil })
 		}
 		r.start(1, "")
 		r.start(2, "")
