@@ -10,7 +10,10 @@
 
 **Fix.** A routing rule takes the machine's own datagrams from port 68 to port 67 past all of ours. In IPv6 a renewal by unicast is dropped at the device, and the DHCP client then asks its link by multicast.
 
-**Cost.** A program that may bind port 68 can send to any host's port 67 in the clear, as one that ties its socket to the link already could.
+**Cost.** A program that may bind port 68 can send to any host's port 67 in the clear, as one that ties its socket to the link already could. An earlier release's `kill-switch off` leaves the two new rules behind.
+
+**Still open, with no attempt.** After `kill-switch on` with no client, the unreachable routes for private ranges also stop a renewal at a private server off the link, so the lease waits for the later broadcast.
+`TestWithNoClientALeaseIsRenewedAtAPrivateServerOffTheLink` is expected to fail.
 
 **Test.** `TestALeaseIsRenewedByTheUplink` was seen to fail without the fix.
 

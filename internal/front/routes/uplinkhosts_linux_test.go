@@ -85,3 +85,13 @@ func TestTheMachinesProgramsHearEachOthersSearches(t *testing.T) {
 	sendUntilHeard(t, listenIn(t, nil, "203.0.113.7:0"), "239.255.255.250", 1900, join(t, "239.255.255.250", 1900))
 	sendUntilHeard(t, listenIn(t, nil, "[2001:db8:9::1]:0"), "ff05::c", 1901, join(t, "ff05::c", 1901))
 }
+
+func TestWithNoClientALeaseIsRenewedAtAPrivateServerOffTheLink(t *testing.T) {
+	testkit.KnownIssue(t, `^exit status 1|sendto: no route to host`, `after "kill-switch on" with no client, a lease cannot be renewed at a private server off the link`)
+	if !isolate(t) {
+		return
+	}
+	testkit.Check(t, Block())
+	_, err := listenIn(t, nil, "0.0.0.0:68").WriteTo([]byte("renew"), &net.UDPAddr{IP: net.ParseIP("10.20.0.5"), Port: 67})
+	testkit.Check(t, err)
+}
