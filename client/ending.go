@@ -163,21 +163,21 @@ func (c *Conn) Reject() {
 // Abandon is Abort for a proxy that has lost its application, and so never
 // passes on the last lost bytes that it read. The stream_reset event states what
 // the application did get. There is one even if the stream had arrived whole,
-// and a second if the first stated more.
+// and a second if the first stated more. After Close, it only corrects the count.
 func (c *Conn) Abandon(lost uint64) error {
 	now := c.client.lock()
 	defer c.client.unlock(now)
-	if c.closed {
+	if c.passedOn != nil {
 		return net.ErrClosed
 	}
 	passed := c.read - min(lost, c.read)
-	c.passedOn = &passed
-	switch {
-	case c.reset != nil:
-		if !c.interrupted && passed < c.reset.DownDelivered {
-			c.logResetLocked()
-		}
-	case c.ended && (lost > 0 || c.rejected || c.stream.Readable() > 0):
+	if c.passedOn = &passed; c.reset != nil && !c.interrupted && passed < c.reset.DownDelivered {
+		c.logResetLocked()
+	}
+	if c.closed {
+		return net.ErrClosed
+	}
+	if c.reset == nil && c.ended && (lost > 0 || c.rejected || c.stream.Readable() > 0) {
 		e := &session.ResetError{Stream: c.stream.ID(), Reason: session.ReasonAborted, UpDelivered: c.written, UpExact: true}
 		if e.UpConfirmed, _ = c.stream.Confirmed(); c.interrupted {
 			e.Reason = session.ReasonClosed

@@ -145,6 +145,27 @@ func TestAReleasedStreamIsResetWithNoEvent(t *testing.T) {
 	p.resets.expectNone(t)
 }
 
+// A proxy closes the stream once its program has gone, and only then learns what that did not get.
+func TestAStreamThatIsAbandonedAfterItsCloseStatesWhatWasPassedOn(t *testing.T) {
+	p := startProxy(t)
+	for _, resetFirst := range []bool{false, true} {
+		near, far := pipe(t, p.Client)
+		ft.Send(t, far, "linelate")
+		ft.Expect(t, near, "linelate")
+		testkit.Check(t, near.Close())
+		if resetFirst {
+			ft.Send(t, far, "x")
+			testkit.Receive(t, p.resets)
+		}
+		if _ = near.Abandon(4); !resetFirst {
+			ft.Send(t, far, "x")
+		}
+		if e := testkit.Receive(t, p.resets); e.DownDelivered != 4 {
+			t.Errorf("the program got 4 bytes; the event says %+v", *e.Reset)
+		}
+	}
+}
+
 func TestAResetEventCountsFromTheLastExchange(t *testing.T) {
 	p := startProxy(t)
 	near, far := pipe(t, p.Client)
