@@ -249,3 +249,13 @@ func TestTheLastCallReachesANetworkSlowerThanASecond(t *testing.T) {
 		return w.comesBackAs(299*second, "block-udp=true rtt=1300ms", false)
 	})
 }
+
+func TestTheLastCallGetsThroughASlowLinkThatHasLostUDP(t *testing.T) {
+	testkit.KnownIssue(t, `the state is expired`, "if UDP is blocked during an outage of 300 s, a session can expire on a link with a round trip of 800 ms or more")
+	seeds(t, "clean,rtt=900ms", func(_ *testing.T, w *world) time.Duration {
+		w.Run(70 * second)
+		download := w.fetch(endless)
+		w.Run(2 * second)
+		return w.outlasts(download, 300*second, func() { w.fault("set block-udp=true") })
+	})
+}

@@ -23,7 +23,7 @@
 
 **Cause.** Datagrams from public addresses are kept from the machine's programs, but all multicast was spared. That included the groups that every host is in, by which any open UDP port is reached.
 
-**Fix.** Those groups, and the ones that searches use, are no longer spared: `224.0.0.0/24`, `239.255.255.0/24`, `ff02::/16` and `ff05::c`.
+**Fix.** Those groups, and the ones that searches use, are no longer spared: `224.0.0.0/24`, `239.255.255.0/24`, `ff02::/16`, and the site's groups for routers, DHCP, SSDP and mDNS.
 
 To drop all multicast was not built, since a provider's television comes that way. Nor was dropping replies to the uplink's subnet, since a neighbour can give any source.
 
@@ -33,3 +33,5 @@ To drop all multicast was not built, since a provider's television comes that wa
 
 A tester of that fix, a model, found that the machine's own programs no longer heard each other's searches, which come back by the uplink: `tun-own-multicast-not-heard`. The machine's own addresses are now spared.
 `TestTheMachinesProgramsHearEachOthersSearches` was seen to fail without that. The first fix also dropped the groups of NTP and PTP, which draw no reply.
+
+Another tester, a model, found `site-group-answered-by-exit`. A machine that forwards is in `ff05::2`, which we had spared, so a datagram for it reached any open UDP port. The test now has that group, and failed for it before the fix.

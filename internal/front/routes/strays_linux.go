@@ -128,8 +128,8 @@ func (l layout) outsideChains(knowsSockets bool) []chain {
 	for _, addr := range l.own { // the machine's own multicast comes back by the link that it is sent to
 		spared = append(spared, accept(fmt.Sprint("from ", addr), comesFrom(netip.PrefixFrom(addr, addr.BitLen()))))
 	}
-	// Every host is in some of these groups, and searches go to the others. The rest carry such things as television.
-	for _, p := range prefixes("224.0.0.0/24", "239.255.255.0/24", "ff02::/16", "ff05::c/128") {
+	// Every host or router is in some of these groups, and searches go to the others. The rest carry such things as television.
+	for _, p := range prefixes("224.0.0.0/24", "239.255.255.0/24", "ff02::/16", "ff05::2/128", "ff05::1:3/128", "ff05::c/128", "ff05::fb/128") {
 		spared = append(spared, drop(fmt.Sprint("to ", p), goesTo(p)))
 	}
 	for _, p := range prefixes("224.0.0.0/4", "ff00::/8") {

@@ -46,7 +46,7 @@ func TestAPublicNeighboursSearchReachesNoProgram(t *testing.T) {
 	internet := provider(t)
 	serveKnowingSockets(t)
 	testkit.Check(t, internet.IP("addr add fd09::2/64 dev eth0 nodad\nroute add 224.0.0.0/4 dev eth0"))
-	for i, group := range []string{"239.255.255.250", "224.0.0.1", "ff02::1", "ff05::c"} {
+	for i, group := range []string{"239.255.255.250", "224.0.0.1", "ff02::1", "ff05::c", "ff05::2", "ff05::1:3", "ff05::fb"} {
 		public, private := outside[0], "172.20.9.2"
 		if netip.MustParseAddr(group).Is6() {
 			public, private = outside[1], "fd09::2"
