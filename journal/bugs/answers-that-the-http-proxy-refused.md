@@ -13,6 +13,8 @@
 
 The tester also saw that `Host` is replaced by the URL's, though the manual said "as written". Section 3.2.2 requires that of a proxy, so the manual now says it.
 
+A first form merged lengths before it had trimmed their names, and so passed on both `Content-Length : 2` and `Content-Length: 2`. A tester of it, a model, found that, and the row "a loose length twice" was seen to fail with it.
+
 **Cost.** None.
 
 **Test.** Two rows of `TestMessagesArePassedOnAsWritten`, "a length twice" and "identity", were seen to fail without the fix. Two more keep the refusals.

@@ -122,6 +122,7 @@ func TestMessagesArePassedOnAsWritten(t *testing.T) {
 			"PUT http://HOST/ HTTP/1.1|Host: x|Content-Length: 2,2||ok", "PUT / HTTP/1.1|Host: HOST|Content-Length: 2||ok",
 			"HTTP/1.1 200 OK|content-length: 2, 2|Content-Length: 2||ok", "HTTP/1.1 200 OK|content-length: 2||ok",
 		},
+		"a loose length twice":  {get, got, "HTTP/1.1 200 OK|Content-Length : 2|Content-Length: 2||ok", "HTTP/1.1 200 OK|Content-Length: 2||ok"},
 		"two lengths":           {get, got, "HTTP/1.1 200 OK|Content-Length: 2, 3||ok", refused},
 		"identity":              {get, got, "HTTP/1.1 200 OK|Transfer-Encoding: identity||ok", "HTTP/1.1 200 OK|Transfer-Encoding: chunked||2|ok|"},
 		"identity and a length": {get, got, "HTTP/1.1 200 OK|Transfer-Encoding: identity|Content-Length: 2||ok", refused},

@@ -91,7 +91,6 @@ func (r *reader) readHead() (h head, err error) {
 		}
 		return h.readFields(lines)
 	})
-	h.mergeLengths()
 	return h, err
 }
 
@@ -143,6 +142,7 @@ func (r *reader) readRequest() (req request, err error) {
 	if slices.ContainsFunc(req.head.fields, func(f field) bool { return !httpguts.ValidHeaderFieldName(f.name) }) {
 		return req, errField
 	}
+	req.head.mergeLengths()
 	if err := r.putBack(head{strings.Join(words, " "), req.head.fields}); err != nil {
 		return req, err
 	}
@@ -172,6 +172,7 @@ func (r *reader) readResponse(req request) (resp response, err error) {
 	for i, f := range resp.head.fields { // RFC 9112, section 5.1
 		resp.head.fields[i].name = textproto.TrimString(f.name)
 	}
+	resp.head.mergeLengths()
 	// An earlier HTTP named no coding so. Beside a length, it leaves the body's end in doubt.
 	if slices.Equal(resp.head.list("Transfer-Encoding"), []string{"identity"}) && !resp.head.has("Content-Length") {
 		resp.head.remove("Transfer-Encoding")
