@@ -34,13 +34,7 @@ func (p *Pair) closedBehindUpload() bool {
 	if !p.orphaned {
 		sent, busy := p.sent.Load(), p.writes.Load()%2 == 1 || p.uploadQueued()
 		if busy || sent-p.lookedAt >= lookAfter {
-			effort := sockdiag.NoEffort
-			if busy {
-				effort = sockdiag.FullEffort
-			} else if p.writes.idle() < refillLag { // most such uploads are simply over
-				effort = sockdiag.SpareEffort
-			}
-			p.lookedAt, p.orphaned = sent, p.peer.Orphan(p.app, effort)
+			p.lookedAt, p.orphaned = sent, p.peer.Orphan(p.app, busy || p.writes.idle() < refillLag)
 		}
 	}
 	return p.orphaned && !p.app.PeerEnded()

@@ -23,13 +23,13 @@ The kernel walks its whole hash table for each read of such a file, which took 1
 
 - The upload is backed up, or has moved 4 KiB and still moved in the last 250 ms.
 - The machine has some closed socket that is still sending. `/proc/net/sockstat` counts those of all namespaces.
-- The connection has spent under a tenth of its time on such reads. For uploads that show no backlog, all connections together also have only a third of the time.
+- The connection has spent under a tenth of its time on such reads.
 
 Paused readers that wait for a reset share one read, which again takes about a tenth of the time for each address.
 
 These are a container's connections through `--tun`, while a closed socket lingered. Each figure is the range of three runs on two cores of a shared machine.
 
-| | Before | From 32 KiB | From 32 KiB, and within 20 ms | From 4 KiB, and within 250 ms |
+| | Before | From 32 KiB | From 32 KiB, and within 20 ms | Now |
 |---|---|---|---|---|
 | Request of 500 bytes, median | 1.8–2.0 ms | 1.7–2.0 ms | 1.6–1.8 ms | 1.7 ms |
 | Request of 8 KB, median | 2.0–2.3 ms | 2.0–2.5 ms | 1.7–2.0 ms | 8.4–9.4 ms |
@@ -48,25 +48,24 @@ An independent tester, a model, showed two holes in the first form.
 - **`container-row-listed-twice`.** A table that grows while it is read repeats its last rows. Two rows counted as two sockets, so neither was believed, and 4 to 7 of 60 uploads were cut.
   Rows now count once for each namespace, and 0 of 60 are cut. `TestARowThatATableRepeatsIsOneSocket` was seen to fail without that.
 - **`busy-container-upload-is-cut`.** On two busy cores, an upload with a backlog could look idle. The device now shows what waits in its buffer (`TestAConnectionShowsWhatWaitsToBeRead`, seen to fail),
-  which a stop also heeds, and the limits are wider. Only that case tests the limits. We took their cost, since the narrower ones lost data.
+  which a stop also heeds, and the limits are wider. Only that case tests the limits. We took the cost above, since the narrower ones lost data.
 
 | A table is read | Uploads cut |
 |---|---|
 | From 32 KiB, within 20 ms | 15 of 398 |
 | Also if the device has bytes queued | 9 of 773 |
 | Also from 16 KiB, within 250 ms | 1 of 1,153 |
-| From 4 KiB, within 250 ms | 0 of 2,304 |
+| **From 4 KiB, within 250 ms** | 0 of 2,304 |
 
-The tester then showed that the fix had slowed machines with many guests (`many-containers-slow-every-answer`). Each connection's first look was free, and each address had its own scan of `/proc`, which read a router's routes too.
-One scan now serves all addresses, and looks at uploads that show no backlog share one ration. No Go test shows this.
+The tester then showed that the fix slows machines with many guests (`many-containers-slow-every-answer`). A connection's first look is free, and each address has its own scan of `/proc`.
+With 100 containers that each posted once a second, the median answer took 255 to 383 ms and not 2 to 5 ms. A router with 8,000 routes was slowed too, since each scan read them. It no longer does, though no Go test shows that.
 
-| That ration | Median post, 100 containers | A router with 60 guests | Busy uploads cut |
-|---|---|---|---|
-| None, with a scan for each address (the tester's figures, from 32 KiB and within 20 ms) | 383 ms | 138 ms | see above |
-| A tenth, and a look is skipped while another runs | 8 ms | 10 ms | 85 of 1,566 |
-| **A third, and a look waits for another** | 14 ms | 5 ms | 4 of 1,153, all in one of three runs |
+**The containers are still slow.** We tried one scan for all addresses, and one ration for all looks at uploads that show no backlog. That was undone, since it lost data:
 
-With no fix at all those posts took 4 to 5 ms. So an overloaded machine can still cut a container's closed upload.
+| The shared ration | Median post, 100 containers | Uploads cut |
+|---|---|---|
+| A tenth of the time, and a look is skipped while another runs | 8 ms | 85 of 1,566 on a busy machine |
+| A third, and a look waits for another | 14 ms | 4 of 1,153 there, 25 of 60 beside a guest that spent the ration, and 8 of 40 in a container newer than the scan |
 
 ## Tests
 

@@ -1,7 +1,6 @@
 package sockdiag
 
 import (
-	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -10,19 +9,17 @@ import (
 const (
 	// Reading a table takes milliseconds, so it gets one part in tableShare of the time.
 	tableShare = 10
-	// spareShare is the same for all looks of SpareEffort together.
-	spareShare = 3
-	// tableCredit is for how long a share can be saved up.
+	// tableCredit is for how long a connection can save its share up.
 	tableCredit = time.Second
 )
 
 // A Search follows the other end of one TCP connection, also through the machine's NAT and into
 // another network namespace. The zero value is ready. It is not safe for concurrent use.
 type Search struct {
-	place  place
-	ends   ends   // as the socket itself has them
-	table  string // that lists it, once it is in one
-	ration ration
+	place place
+	ends  ends   // as the socket itself has them
+	table string // that lists it, once it is in one
+	spent time.Time
 }
 
 type place int
@@ -34,41 +31,22 @@ const (
 	nowhere
 )
 
-// A ration is the share of time for reading tables. The zero value is full.
-type ration struct{ spentUntil time.Time }
-
-func (r *ration) spend(began time.Time, share time.Duration) {
-	if oldest := began.Add(-tableCredit); r.spentUntil.Before(oldest) {
-		r.spentUntil = oldest
-	}
-	r.spentUntil = r.spentUntil.Add(share * time.Since(began))
-}
-
-// spare is the one ration that all connections share for looks of SpareEffort.
-var spare struct {
-	sync.Mutex
-	ration
-}
-
-// Orphan reports whether the program has closed its socket.
-func (s *Search) Orphan(c Connection, effort Effort) bool {
+// Orphan reports whether the program has closed its socket. Only if thorough does it search
+// for one that it has yet to find, or read a table, and then only while that takes a small share of the time.
+func (s *Search) Orphan(c Connection, thorough bool) bool {
 	if socket, ok := s.lookNear(c); ok {
 		return socket.Orphan
 	}
 	began := time.Now()
-	if effort == NoEffort || s.place == near || s.place == nowhere || s.ration.spentUntil.After(began) || !machineHasOrphans() {
+	if !thorough || s.place == near || s.place == nowhere || s.spent.After(began) || !machineHasOrphans() {
 		return false
 	}
-	if effort == SpareEffort {
-		spare.Lock()
-		defer spare.Unlock()
-		if began = time.Now(); spare.spentUntil.After(began) {
-			return false
-		}
-		defer spare.spend(began, spareShare)
+	socket := s.lookFar(began)
+	if oldest := began.Add(-tableCredit); s.spent.Before(oldest) {
+		s.spent = oldest
 	}
-	defer s.ration.spend(began, tableShare)
-	return s.lookFar(began).Orphan
+	s.spent = s.spent.Add(tableShare * time.Since(began))
+	return socket.Orphan
 }
 
 // Unread returns how many bytes the program had not read at some recent time after since, or zero if that cannot be seen.

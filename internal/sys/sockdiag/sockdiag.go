@@ -16,16 +16,6 @@ type Socket struct {
 	Orphan bool
 }
 
-// An Effort says how much time a Search may take where one question to the kernel does not show a socket.
-type Effort int
-
-// The efforts, from the least.
-const (
-	NoEffort    Effort = iota
-	SpareEffort        // a small share of the whole process's time
-	FullEffort         // a small share of the connection's
-)
-
 // A Connection is one of the caller's own.
 type Connection interface {
 	LocalAddr() net.Addr

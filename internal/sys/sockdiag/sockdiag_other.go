@@ -19,7 +19,7 @@ func masqueraded(ends) (e ends, ok bool) { return e, false }
 type Search struct{}
 
 // Orphan reports false.
-func (*Search) Orphan(Connection, Effort) bool { return false }
+func (*Search) Orphan(Connection, bool) bool { return false }
 
 // Unread returns zero.
 func (*Search) Unread(Connection, time.Time) uint32 { return 0 }

@@ -34,9 +34,6 @@ var tables = tableCache{holders: make(map[netip.Addr]*holder)}
 type tableCache struct {
 	mu      sync.Mutex
 	holders map[netip.Addr]*holder
-
-	directory map[netip.Addr][]string // as scanNamespaces last gave it
-	staleAt   time.Time
 }
 
 // A holder is the namespaces that have one address. As a rule there is one, or none.
@@ -59,7 +56,7 @@ func (c *tableCache) find(name string, e ends, since time.Time) (s Socket, ok bo
 	h := c.holders[addr]
 	if h == nil {
 		maps.DeleteFunc(c.holders, func(_ netip.Addr, h *holder) bool { return now.Sub(h.usedAt) > scanEvery })
-		h = &holder{dirs: c.directory[addr], copies: make(map[string]tableCopy)}
+		h = &holder{copies: make(map[string]tableCopy)}
 		c.holders[addr] = h
 	}
 	h.usedAt = now
@@ -68,14 +65,8 @@ func (c *tableCache) find(name string, e ends, since time.Time) (s Socket, ok bo
 		err = h.read(name, addr)
 	}
 	if err != nil || h.copies[name].rows[e] == nil && now.Sub(h.scannedAt) > scanEvery {
-		if began := time.Now(); err != nil || began.After(c.staleAt) {
-			c.directory, h.scannedAt = scanNamespaces(), began
-			c.staleAt = time.Now().Add(tableShare * time.Since(began))
-		}
-		if dirs := c.directory[addr]; !slices.Equal(dirs, h.dirs) {
-			h.dirs = dirs
-			_ = h.read(name, addr) // a process that has just ended shows nothing
-		}
+		h.dirs, h.scannedAt = namespacesWith(addr), time.Now()
+		_ = h.read(name, addr) // a process that has just ended shows nothing
 	}
 	if rows := h.copies[name].rows[e]; len(rows) == 1 { // of two, we cannot tell which is our peer
 		return rows[0], true
@@ -139,71 +130,54 @@ func parseEnd(text string) netip.AddrPort {
 	return netip.AddrPortFrom(addr.Unmap(), uint16(port))
 }
 
-// scanNamespaces returns, for each address, the /proc/PID/net of one process in each namespace that has it.
-func scanNamespaces() map[netip.Addr][]string {
-	// Each namespace's files have inodes of their own. The link ns/net is for the process's owner alone.
-	var file unix.Stat_t
-	directory, seen := make(map[netip.Addr][]string), make(map[uint64]bool)
-	add := func(dir string, addresses func(dir string) ([]netip.Addr, error)) {
-		if unix.Stat(dir+"/tcp", &file) != nil || seen[file.Ino] {
-			return
+// namespacesWith returns the /proc/PID/net of one process in each namespace that has an address.
+func namespacesWith(addr netip.Addr) (dirs []string) {
+	processes, _ := os.ReadDir("/proc") // with none, nothing is found
+	seen := make(map[uint64]bool)
+	// Our own addresses are asked for, which spares the reading of a router's many routes.
+	var ours unix.Stat_t
+	if own, err := net.InterfaceAddrs(); err == nil && unix.Stat("/proc/self/net/tcp", &ours) == nil {
+		seen[ours.Ino] = true
+		if slices.ContainsFunc(own, func(a net.Addr) bool { subnet, ok := a.(*net.IPNet); return ok && subnet.IP.Equal(addr.AsSlice()) }) {
+			dirs = append(dirs, "/proc/self/net")
 		}
-		addrs, err := addresses(dir)
-		seen[file.Ino] = err == nil
-		for _, addr := range addrs {
-			if !slices.Contains(directory[addr], dir) && !addr.IsLoopback() {
-				directory[addr] = append(directory[addr], dir)
+	}
+	for _, p := range processes {
+		if _, err := strconv.Atoi(p.Name()); err != nil {
+			continue
+		}
+		// Each namespace's files have inodes of their own. The link ns/net is for the process's owner alone.
+		var file unix.Stat_t
+		if dir := "/proc/" + p.Name() + "/net"; unix.Stat(dir+"/tcp", &file) == nil && !seen[file.Ino] {
+			has, err := hasAddress(dir, addr)
+			if seen[file.Ino] = err == nil; has {
+				dirs = append(dirs, dir)
 			}
 		}
 	}
-	add("/proc/self/net", ownAddresses)
-	processes, _ := os.ReadDir("/proc") // with none, nothing is found
-	for _, p := range processes {
-		if _, err := strconv.Atoi(p.Name()); err == nil {
-			add("/proc/"+p.Name()+"/net", listedAddresses)
-		}
-	}
-	return directory
+	return dirs
 }
 
-// ownAddresses spares the reading of a router's many routes.
-func ownAddresses(string) (addrs []netip.Addr, err error) {
-	own, err := net.InterfaceAddrs()
-	for _, a := range own {
-		if subnet, err := netip.ParsePrefix(a.String()); err == nil {
-			addrs = append(addrs, subnet.Addr())
-		}
+func hasAddress(dir string, addr netip.Addr) (bool, error) {
+	if addr.Is6() {
+		list, err := os.ReadFile(dir + "/if_inet6")
+		return strings.Contains(string(list), hex.EncodeToString(addr.AsSlice())), err
 	}
-	return addrs, err
-}
-
-func listedAddresses(dir string) (addrs []netip.Addr, err error) {
 	routes, err := os.Open(dir + "/fib_trie")
 	if err != nil {
-		return nil, err
+		return false, err
 	}
 	defer routes.Close()
-	lines, leaf := bufio.NewScanner(io.LimitReader(routes, maxRoutes)), ""
+	lines, want, leaf := bufio.NewScanner(io.LimitReader(routes, maxRoutes)), addr.String(), ""
 	for lines.Scan() {
 		line := strings.TrimSpace(lines.Text())
 		if next, ok := strings.CutPrefix(line, "|-- "); ok {
 			leaf = next
-		} else if addr, err := netip.ParseAddr(leaf); err == nil && line == "/32 host LOCAL" {
-			addrs = append(addrs, addr)
+		} else if leaf == want && line == "/32 host LOCAL" {
+			return true, nil
 		}
 	}
-	if lines.Err() != nil {
-		return nil, lines.Err()
-	}
-	list, _ := os.ReadFile(dir + "/if_inet6") // a kernel may lack IPv6
-	for line := range strings.Lines(string(list)) {
-		text, _, _ := strings.Cut(line, " ")
-		raw, _ := hex.DecodeString(text) // what is no address is left out below
-		if addr, ok := netip.AddrFromSlice(raw); ok {
-			addrs = append(addrs, addr)
-		}
-	}
-	return addrs, nil
+	return false, lines.Err()
 }
 
 // machineHasOrphans is quick, and counts the sockets of every namespace.
