@@ -250,6 +250,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [`down_delivered` was too low after a reset from the machine's own address](bugs/the-offset-after-a-programs-reset.md)
 - [`down_delivered` was not what a plain HTTP program had got](bugs/the-offset-of-a-rewritten-answer.md)
 - [A flood of uploads over hundreds of connections got 502](bugs/uploads-to-many-names.md)
+- [`down_delivered` counted bytes that came after the program had closed](bugs/the-offset-of-a-program-that-had-closed.md)
 
 ### The whole device
 
@@ -607,6 +608,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [A node that was recovered from an old file lost its later settings](bugs/a-recovered-file-undid-settings.md)
 - [Files that Windows had rewritten were called damaged](bugs/files-that-windows-rewrote.md)
 - [Five faults of `setup`](bugs/what-a-second-setup-got-wrong.md)
+- [Six of the testers' cases that still failed](bugs/cases-that-no-longer-fit.md)
 
 ### Tests and the checker
 

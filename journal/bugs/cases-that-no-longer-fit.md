@@ -12,3 +12,7 @@
 | `upgrade-and-rollback-under-load` | It reloads from the second release and back. The changelog asks for a restart, and the reload is refused. | It passed with 7d546405 as the earlier program, with no fault for 16 users. | None |
 
 Each copy ran once, and none showed a fault of the product. Going back to a release before 7d546405 is not promised, and we added no code for it.
+
+We also rewrote the last case to follow the changelog, and ran it once. It restarts a loaded network of f667ee8 with this release, goes back by restoring the copies of the first step, and upgrades again.
+In the upgrade, no byte was wrong and none of twelve users lost a session. Every count of use was within the case's 200 KB of what was carried, and the revoked and spent accounts stayed out.
+After each of the other two steps, all accounts in good standing were served. Going back let in the account that had been revoked after the copies were made, as the changelog now warns.
