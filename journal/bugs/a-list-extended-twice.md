@@ -16,6 +16,9 @@ Another tester, a model, had the shop set the expiry and then extend it, unaware
 It no longer does, and `TestARepeatAddsOnlyWhatTheShopHasUndone` was seen to fail before. If the shop then hears of the command's time and extends once more, the row looks as if it had heard before its first extension, and the time still counts twice.
 `TestARepeatAddsNothingThatTheShopHasTakenIntoItsSum` is expected to fail.
 
+The same tester found that this dropped the extension if the shop had set an expiry in the past (`repeat-after-shops-past-expiry-drops-extension`). Readers add only the time that reaches beyond the shop's renewal, which was none.
+The repeat now holds back only if they add all of it, so where they add a part, the account gains that part. `TestARepeatAddsOnlyWhatTheShopHasUndone` has this case, and failed for it before.
+
 **Cost.** None that we know of.
 
 **Tests.** `TestOneAccountsNewExpiryHasNoOtherExtendedTwice` and `TestARepeatThatFailsTooExtendsNoAccountTwice` were seen to fail without the fix.

@@ -102,6 +102,10 @@ func expectOneExtensionAfter(t *testing.T, steps ...string) {
 			shop = shop.Merge(command)
 		case "sets":
 			shop, want = shop.Merge(NewCells(shop.Setting([]Cell{expiryCell(at, 2000)})...)), 2010
+		case "ends it":
+			shop = shop.Merge(NewCells(shop.Setting([]Cell{expiryCell(at, 500)})...))
+		case "renews":
+			shop, want = shop.Merge(NewCells(shop.Extension(ByService, expiryCell(at, 2001), 1)...)), 2011
 		case "extends":
 			shop, want = shop.Merge(NewCells(shop.Extension(ByService, expiryCell(at, expiry(shop)+1), 1)...)), want+1
 		}
@@ -119,6 +123,7 @@ func expectOneExtensionAfter(t *testing.T, steps ...string) {
 func TestARepeatAddsOnlyWhatTheShopHasUndone(t *testing.T) {
 	for _, steps := range [][]string{
 		{}, {"sets"}, {"extends"}, {"sets", "extends"}, {"extends", "sets"}, {"hears", "extends"}, {"hears", "sets", "extends"}, {"sets", "hears", "extends"},
+		{"ends it", "renews"},
 	} {
 		expectOneExtensionAfter(t, steps...)
 	}

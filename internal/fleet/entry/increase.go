@@ -46,7 +46,7 @@ func (s Cells) ExtensionUndone(made uint64) bool {
 	}
 	knew, _ := binary.Uvarint(basis)
 	if by, ok := s.extenderAt(increasedAt); ok && by == ByService && knew >= setAt {
-		if _, missed := s.crossed(by); missed.added > 0 { // so mended adds it all the same
+		if own, missed := s.crossed(by); missed.added > 0 && missed.beyond(own.skipped) == missed.added { // so mended adds it all the same
 			return false
 		}
 	}
