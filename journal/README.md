@@ -330,6 +330,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [`--tun` dropped connections to a local cluster's services](bugs/a-service-that-the-firewall-translates.md)
 - [`down_delivered` was too low when a program behind `--tun` reset](bugs/the-offset-after-a-reset-at-the-device.md)
 - [A provider's hosts heard the user's address from the exit](bugs/what-the-uplinks-hosts-heard-from-the-exit.md)
+- [A mend of the firewall can lose a silent LAN's first packets](bugs/a-mend-that-loses-a-guests-first-packets.md)
 
 ### Sessions and dials
 
