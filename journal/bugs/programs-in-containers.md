@@ -98,3 +98,5 @@ Another developer, a model, built two guesses, and each passed its case in one r
 Both faults end as they would with no tunnel. `TestAGreetingCostsAClosedUploadNothingThoughItsSocketCannotBeSeen` and `TestAResetWaitsForAReaderWhoseSocketCannotBeSeen` are expected to fail.
 
 By design, a container's upload can also be cut if its server has been sending many times a second while other closed sockets linger, since the tenth is then spent. `TestAChattyServerCostsAContainersClosedUploadNothing` is expected to fail.
+
+Each guest's address costs a scan of the processes, which is part of what slows a machine with many containers. `TestManyGuestsShareTheirScansOfTheProcesses` is expected to fail.
