@@ -196,7 +196,7 @@ func (r *setupRun) start(cmd *cobra.Command, program []byte) error {
 		return err
 	}
 	if r.upgrade {
-		if err := r.server.Reload(r.nodes); err != nil {
+		if err := r.server.Reload(cmd.Context(), r.nodes); err != nil {
 			return err
 		}
 	}
@@ -262,13 +262,10 @@ func isAiling(health string) bool {
 	return health == operator.HealthDiskFault || health == operator.HealthBehind || health == operator.HealthOutdated
 }
 
-// settleTime lets a node finish a move or a reload before it is given another.
-const settleTime = 3 * directory.NewsTime
-
 // accepts reports whether a node's health lets the run go on. An upgrade may be the cure of a fault.
 func (r *setupRun) accepts(health string, waited time.Duration) bool {
 	return health == operator.HealthOK || health == operator.HealthFull ||
-		waited > settleTime && (health == operator.HealthDraining || r.upgrade && isAiling(health))
+		waited > setup.SettleTime && (health == operator.HealthDraining || r.upgrade && isAiling(health))
 }
 
 func (r *setupRun) awaitNodes(cmd *cobra.Command) error {

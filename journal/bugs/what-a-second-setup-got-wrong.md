@@ -17,8 +17,10 @@ It now comes first, so the manual's cure for such a server works. `TestAPrivateL
 
 It also comes again after that wait, since another tester, a model, showed that a relay may start later (`setup-private-link-slow-relay-locks-out`). Only that script tests this.
 
-After the fifth fix, the upgrade in `TestAServerIsStillKnownAfterItsRelayHasMovedToItsOtherAddress` failed once. Its message was lost, and 66 more runs passed, so the cause is not known.
-We suspect a reload of a relay that was still moving, and `setup` now gives a fault 12 s to pass before it goes on.
+After the fifth fix, the upgrade in `TestAServerIsStillKnownAfterItsRelayHasMovedToItsOtherAddress` failed once, and its message was lost. We guessed at a relay that was still moving, and gave a fault 12 s to pass.
+That guess was wrong, and the test then failed in CI. The relay had not yet heard of its move, so its last announcement said `ok`. `setup` installed its new file and reloaded it, which it refused because the file had another address.
+An announcement does not say where the relay is, and a refused reload does no harm. So `setup` now repeats a relay's reload for up to 12 s, which also delays the report of a lasting refusal.
+With 24 or 32 at once, the test failed in 6 runs of 48 before, and in none of 96 after. `TestAnUpgradeOutlastsARelaysPassingRefusal` fails without the fix.
 
 **Cost.** A run can end with status 0 and no invite, and then says why. A first run over a private link signs the exits' settings twice.
 

@@ -2,6 +2,7 @@ package setup
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"debug/buildinfo"
 	"fmt"
@@ -10,7 +11,11 @@ import (
 	"path"
 	"runtime/debug"
 	"slices"
+	"time"
 
+	"larchway.example/larchway/internal/base/ctxtime"
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/directory"
 	"larchway.example/larchway/packaging"
 )
 
@@ -126,14 +131,27 @@ func (s *Server) Start(nodes []Node) error {
 
 // Reload has the nodes change to the installed program, one at a time, which breaks no stream.
 // The TCP helper can only restart, so clients replace the carriers that it had taken.
-func (s *Server) Reload(nodes []Node) error {
+func (s *Server) Reload(ctx context.Context, nodes []Node) error {
 	for _, n := range nodes {
-		if _, err := s.run(alone + "systemctl reload " + n.unit()); err != nil {
+		if err := s.reload(ctx, n); err != nil {
 			return fmt.Errorf("%s goes on with the old program, and the changelog may ask for a restart: %w", n.Name, err)
 		}
 	}
 	_, err := s.run("systemctl try-restart larchway-tcp-helper")
 	return err
+}
+
+// SettleTime lets a node finish a move or a reload before it is given another.
+const SettleTime = 3 * directory.NewsTime
+
+// reload gives a relay time to hear of the record that its new file has, since it refuses until then.
+func (s *Server) reload(ctx context.Context, n Node) error {
+	for start := time.Now(); ; {
+		_, err := s.run(alone + "systemctl reload " + n.unit())
+		if err == nil || n.Role != fleet.RoleRelay || time.Since(start) > SettleTime || !ctxtime.Sleep(ctx, directory.AnnounceInterval) {
+			return err
+		}
+	}
 }
 
 // Restart has a node start afresh from its file.

@@ -242,6 +242,16 @@ func TestAServerIsStillKnownAfterItsRelayHasMovedToItsOtherAddress(t *testing.T)
 	w.fetch()
 }
 
+// A relay refuses a reload until it has heard of the address that its new file has.
+func TestAnUpgradeOutlastsARelaysPassingRefusal(t *testing.T) {
+	w := newWorld(t)
+	w.addServer(1, false)
+	w.setUp("ada@" + first)
+	w.onServer(first, "touch /run/units/r1.busy")
+	w.setUp("--upgrade ada@" + first)
+	w.onServer(first, "test ! -e /run/units/r1.busy -a -e /run/units/helper-restarted")
+}
+
 func TestAFirstAccountThatHasEndedNeitherFailsARunNorReturns(t *testing.T) {
 	w := newWorld(t)
 	w.addServer(1, false)
