@@ -358,7 +358,7 @@ An earlier build had run seed 180701 on 13 cores. Two streams stood for over 5 s
 
 ## Two sweeps of 12,000 seeds
 
-[Figures](../docs/figures.md#the-promises) has the counts: 29 failed at aaaa25d8 and 32 other seeds at 6718817b, against 36 at 82ebc578. Those differences are within chance.
+[A later entry](the-last-checks.md#earlier-runs) has the counts: 29 failed at aaaa25d8 and 32 other seeds at 6718817b, against 36 at 82ebc578. Those differences are within chance.
 So is the luck of the simulated runs of 500 clients, of which two passed at the first build and none at the second. All six broke nothing but the promise to keep dialling.
 
 | Cause | Seeds of 24,000 | What became of it |

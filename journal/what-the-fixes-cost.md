@@ -22,3 +22,16 @@ The host was busy during these runs of 3,000 sessions. 8c0759b0 passed with all 
 | 93201 | No: the host withheld 39% of the CPU | 19 | P4 |
 | 93202 | No | 0 | |
 | 93203 | Yes | 0 | |
+
+## After the last fixes
+
+The storm of 3195a026 was valid with seeds 94201 to 94203, and so was that of 8c0759b0. No clause broke. The new build had one false alarm in all, and the old none.
+
+The main job of 2b2b21f1 ran as above, with seeds 94310, 94320 and 94330. We kept only the end of each report, which is about `hostile` and lacks the fetches' times.
+
+| On `hostile` | 2b2b21f1 | 8c0759b0 |
+|---|---|---|
+| Download, Mbit/s | 8.41, 8.22, 8.19 | 8.44, 8.24, 8.15 |
+| Page p95, ms | 1,245, 1,214, 1,279 | 1,189, 1,234, 1,295 |
+| Longest stall in any trial, ms | 445, 514, 547 | 448, 455, 430 |
+| CPU for a whole run of both networks, s | 538, 557, 548 | 552, 503, 532 |
