@@ -26,6 +26,9 @@ type Summary struct {
 	Faults                 map[string]int
 	Cases                  map[string]int // judged by the checker, for each clause
 	Failures               []Failure      // by seed
+
+	// Digest is the sum of the runs' digests. A change that is meant to alter no behaviour must leave it the same.
+	Digest uint64
 }
 
 // A Failure is a run that broke a promise.
@@ -59,6 +62,7 @@ func Sweep(ctx context.Context, s Scenario, first uint64, count, workers int, o 
 
 func (s *Summary) add(seed uint64, r Result) {
 	s.Runs++
+	s.Digest += r.Digest
 	s.Counts.Add(r.Report.Counts)
 	s.Packets += r.Packets
 	s.Streams += r.Streams
@@ -83,7 +87,7 @@ func (s *Summary) add(seed uint64, r Result) {
 func (s Summary) Print(out io.Writer) {
 	fmt.Fprintf(out, "%d seeds, %d failed; %.1f hours, %d packets, %d streams\n", s.Runs, len(s.Failures), s.Simulated.Hours(), s.Packets, s.Streams)
 	fmt.Fprintf(out, "  faults: %s\n  events: %s\n  judged: %s\n", tally(s.Faults), tally(s.Events), tally(s.Cases))
-	fmt.Fprintf(out, "  %v\n", s.Counts)
+	fmt.Fprintf(out, "  %v\n  digest: %016x\n", s.Counts, s.Digest)
 }
 
 func tally[K ~string](counts map[K]int) string {
