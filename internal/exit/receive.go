@@ -116,10 +116,6 @@ func (x *Exit) takeUp(b *binding, packet []byte) bool {
 		x.bindings.remove(b) // the next packet is answered Unknown
 		return true
 	}
-	kind := session.Unordered
-	if o.hello.Ordered {
-		kind = session.Ordered
-	}
 	rtt := now - b.born
 	if rtt > time.Second {
 		rtt = 0 // it measures repeats, not the path
@@ -128,7 +124,7 @@ func (x *Exit) takeUp(b *binding, packet []byte) bool {
 	x.hellos.joined(b, &o.hello)
 	s.paths = append(s.paths, b)
 	x.stats.joins.Add(1)
-	s.core.AddPath(now, b.path, kind, rtt, o.hello.Proven)
+	s.core.AddPath(now, b.path, session.TraitsOf(o.hello.Ordered), rtt, o.hello.Proven)
 	s.joined(now, b, o)
 	if s.handlePacket(now, b.path, number, plaintext) {
 		s.flush(now)

@@ -58,7 +58,7 @@ func (a *answers) perRound() time.Duration {
 // answeredHere reports whether a packet from that end needs an answer on its own
 // path, beside a receipt on any. Only the client must know that a path works both ways.
 func answeredHere(from Role, p *path, ping bool) bool {
-	return ping || from == Client || p.kind == Ordered
+	return ping || from == Client || p.Resends
 }
 
 // asked notes that a packet on p needs an answer.
@@ -71,18 +71,18 @@ func (s *Session) asked(p *path, hadContent, ping bool) {
 	if hadContent {
 		a.matters, p.usedAt = true, s.now
 	}
-	if p.news = receipt.Repeats / 2; p.kind == Unordered && s.control.Loss().Bound() < leastLongLoss {
+	if p.news = receipt.Repeats / 2; !p.SelfPaced && s.control.Loss().Bound() < leastLongLoss {
 		p.news = 2 // on a link that loses next to nothing, more would only lengthen packets
 	}
 	spacing := s.receiptSpacing()
-	if a.spacing = 0; p.kind == Unordered {
+	if a.spacing = 0; !p.SelfPaced {
 		a.spacing = spacing
 	}
 	owed := maxReceiptDelay + 5*time.Millisecond
 	if hadContent {
 		owed = max(owed, 4*spacing)
 	}
-	if p.kind == Ordered {
+	if p.Resends {
 		owed = pipeQuiet
 	}
 	if answeredHere(Client+Exit-s.config.Role, p, ping) {
@@ -135,7 +135,7 @@ func (s *Session) answerPath(usable []*path) (p *path, probe bool) {
 			owed = p
 		}
 	}
-	if owed != nil && owed.kind == Ordered && !s.due(owed.owedAt) && len(usable) > 0 {
+	if owed != nil && owed.SelfPaced && !s.due(owed.owedAt) && len(usable) > 0 {
 		owed = s.receiptPipe(usable)
 	}
 	due, repeatAt := s.answer.due, s.answer.repeatAt
@@ -204,7 +204,7 @@ func (s *Session) addReceipts(d *draft, via *path) {
 	if s.standing(via) == standingAvoided && !slices.Contains(s.usable(list[:0]), via) {
 		return // they are still due, on a quicker path
 	}
-	if a.matters && via.kind == Unordered && !s.tooSlowForCopies() {
+	if a.matters && !via.Resends && !s.tooSlowForCopies() {
 		// Receipts are lost too, and after a flight's last there is no next.
 		a.repeats = a.ownRepeats
 	} else if a.repeats > 0 {

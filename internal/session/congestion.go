@@ -53,13 +53,13 @@ type congestion struct {
 
 // measureCongestion takes p's latest round trip.
 func (s *Session) measureCongestion(p *path) {
-	if s.congestion.trip = p.lastTrip; p.kind != Unordered {
+	if s.congestion.trip = p.lastTrip; p.SelfPaced {
 		return
 	}
 	c, quickest := &s.congestion, p.lastTrip
 	c.bare.Add(s.now, p.lastTrip, bareMemory)
 	for _, o := range s.paths {
-		if o.kind == Unordered && o.lastTrip > 0 && s.standing(o) != standingNone {
+		if !o.SelfPaced && o.lastTrip > 0 && s.standing(o) != standingNone {
 			quickest = min(quickest, o.lastTrip)
 		}
 	}

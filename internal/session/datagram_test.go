@@ -157,7 +157,7 @@ func TestDatagramsWithRepairDoNotWaitOutAnOutageInATCPQueue(t *testing.T) {
 // Repair that is due as the last path is benched would rebuild its datagrams whenever it left.
 func TestRepairOfDatagramsDoesNotWaitOutAnOutage(t *testing.T) {
 	testkit.Slow(t)
-	for _, kind := range []session.PathKind{session.Unordered, session.Ordered} {
+	for _, kind := range []session.Traits{session.Unordered, session.Ordered} {
 		for seed := range uint64(20) {
 			w := world(t, "lossy,loss=15%", seed)
 			p := w.ConnectBy(kind, 4)
@@ -169,7 +169,7 @@ func TestRepairOfDatagramsDoesNotWaitOutAnOutage(t *testing.T) {
 			p.Dial()
 			w.Run(3 * time.Second)
 			if arrived, oldest := talk(2 * time.Second); oldest > 4*time.Second || arrived < 100 {
-				t.Errorf("kind %d, seed %d: one came after %v, and in the end %d of 200", kind, seed, oldest, arrived)
+				t.Errorf("kind %+v, seed %d: one came after %v, and in the end %d of 200", kind, seed, oldest, arrived)
 			}
 		}
 	}
@@ -248,7 +248,7 @@ func TestDatagramsKeepTheirOrderOnALinkWithNoLossAndOutliveTheirPath(t *testing.
 func TestDatagramsAndStreamsShareAnAccountsRate(t *testing.T) {
 	testkit.Slow(t)
 	const limit, length, size = 62_500, 30, 750
-	for _, kind := range []session.PathKind{session.Unordered, session.Ordered} {
+	for _, kind := range []session.Traits{session.Unordered, session.Ordered} {
 		for _, upload := range []bool{true, false} {
 			for _, offered := range []int{0, limit / 2, limit * 6 / 5, limit * 4} {
 				w := world(t, "clean", 1)
@@ -274,7 +274,7 @@ func TestDatagramsAndStreamsShareAnAccountsRate(t *testing.T) {
 				w.Run(length * time.Second)
 				streamed, called := int(transfer.Read)/length, called/length
 				if streamed < limit/8 || called < min(offered, limit/2)*9/10 || streamed+called > limit*101/100 {
-					t.Errorf("kind %d, upload %t, a call of %d: streams had %d bytes a second and the call %d, of %d", kind, upload, offered, streamed, called, limit)
+					t.Errorf("kind %+v, upload %t, a call of %d: streams had %d bytes a second and the call %d, of %d", kind, upload, offered, streamed, called, limit)
 				}
 			}
 		}

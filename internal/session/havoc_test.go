@@ -109,7 +109,7 @@ func (h *havoc) step(t *testing.T) {
 	s := h.s
 	if h.paths == 0 || h.IntN(100) == 0 {
 		h.paths++
-		s.AddPath(h.now, h.paths, PathKind(h.IntN(2)), 0, h.IntN(2) == 0)
+		s.AddPath(h.now, h.paths, TraitsOf(h.IntN(2) == 1), 0, h.IntN(2) == 0)
 	}
 	packet := h.frame(h.frame(nil, false), false)
 	// A driver would stop at the first lie that is caught. Going on reaches more.

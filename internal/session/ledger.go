@@ -90,13 +90,8 @@ func (s *Session) record(p *path, d *draft) uint64 {
 		p.skipAt = s.nextSkip(p.next)
 	}
 	size := len(d.bytes) + overhead
-	e := sentPacket{Stamp: rate.Stamp{At: s.now}, size: uint16(size), uplink: p.uplink, asks: d.asks, filler: d.filler, block: d.block, first: d.first, more: d.more}
-	if p.kind == Unordered {
-		e.Stamp = s.uplink(p.uplink).control.Sent(s.now, size, d.asks, d.haste)
-		s.countLoad(d, size)
-	} else if e.Stamp = s.pipeSent(p); d.block != nil {
-		d.block.pipes = append(d.block.pipes, p.id)
-	}
+	stamp := p.sender.sent(s, p, outgoing{size: size, load: d.load(size), asks: d.asks, haste: d.haste, block: d.block})
+	e := sentPacket{Stamp: stamp, size: uint16(size), uplink: p.uplink, asks: d.asks, filler: d.filler, block: d.block, first: d.first, more: d.more}
 	if d.asks {
 		if !p.health.Silent() {
 			p.unanswered = 0
@@ -133,8 +128,8 @@ func (s *Session) handleReceipt(f *wire.Receipt) error {
 		switch {
 		case e.fate == receipted:
 		case !receipt.Arrived(f, n):
-			if !e.missing && p.kind == Ordered && !p.pipe.reorders {
-				p.pipe.limit.Dropped(s.now, e.Stamp)
+			if !e.missing {
+				p.sender.missed(s, p, e)
 			}
 			e.missing = true
 		case e.fate == skipped:
@@ -152,19 +147,9 @@ func (s *Session) handleReceipt(f *wire.Receipt) error {
 }
 
 func (s *Session) markReceipted(p *path, e *sentPacket) {
-	if e.missing && e.fate == presumedLost && !p.stale(e) && p.kind == Unordered {
-		// It was overtaken, not lost. Wait longer for the next.
-		p.reorder = min(max(p.reorder, (s.now-e.At-p.delay.Least())*5/4), p.delay.Smoothed)
-	}
 	p.receiptedAt = s.now
 	p.health.Receipted(int(e.size), e.At, s.now)
-	if p.kind == Ordered {
-		s.pipeDelivered(p, e)
-	} else {
-		u := s.uplink(e.uplink)
-		u.throughAt = max(u.throughAt, e.At)
-		u.control.Arrived(s.now, e.Stamp, int(e.size))
-	}
+	p.sender.arrived(s, p, e)
 	s.delivered(e.first)
 	for _, c := range e.more {
 		s.delivered(c)
@@ -211,32 +196,7 @@ func (s *Session) lossAt(p *path) Time {
 	if p.judged == p.sent.Len() {
 		return Never
 	}
-	e := p.sent.At(p.judged)
-	switch {
-	case p.kind == Ordered:
-		return p.pipeLossAt(e)
-	case p.oldest()+uint64(p.judged) < p.receipted:
-		// A later packet has been receipted.
-		return e.At + min(p.delay.Smoothed, p.delay.Least()+p.delay.Queue) + p.reorder
-	}
-	overdue := e.At + max(p.timeout(), s.restraint())
-	if s.uplink(p.uplink).throughAt >= overdue-maxReceiptDelay-s.rtt() {
-		// A much later one has, on another path, and receipts speak of all paths at once.
-		return overdue - maxReceiptDelay
-	}
-	// It may be the receipts that are lost. While runs go on, the next will tell.
-	if s.route.run.at > e.At+s.rtt()/2 {
-		return overdue + time.Duration(s.answer.peerRepeats)*2*maxReceiptDelay
-	}
-	return overdue + time.Duration(s.answer.peerRepeats)*repeatGap
-}
-
-// overtakenFor returns how long after it left a packet that was overtaken may still be receipted.
-func (p *path) overtakenFor() time.Duration {
-	if p.kind == Ordered {
-		return resendRounds * p.delay.Least()
-	}
-	return p.delay.Smoothed*5/4 + p.reorder
+	return p.sender.lossAt(s, p, p.sent.At(p.judged))
 }
 
 func (s *Session) settleAll() {
@@ -258,8 +218,8 @@ func (s *Session) settle(p *path) {
 		if e.asks && s.now < s.lossAt(p) {
 			break
 		}
-		if e.asks && p.kind == Ordered {
-			p.lag(e)
+		if e.asks {
+			p.sender.timedOut(p, e)
 		}
 		s.presumeLost(p, e)
 	}
@@ -267,20 +227,10 @@ func (s *Session) settle(p *path) {
 		e := p.sent.At(0)
 		age, passed := s.now-e.At, p.oldest() < p.receipted
 		remembered := age < forgetAnswerAfter || e.asks && age < forgetAfter
-		if e.fate != receipted && (!passed || age < p.overtakenFor()) && remembered && p.judged < maxForgotten {
+		if e.fate != receipted && (!passed || age < p.sender.overtakenFor(p)) && remembered && p.judged < maxForgotten {
 			return
 		}
-		if lost := e.fate == presumedLost; (e.fate == receipted || lost && e.missing) && e.At >= p.downAt && p.kind == Unordered && !s.Congested() {
-			p.loss.Count(lost, pathLossMemory)
-			p.blackHole.count(s.now, int(e.size), lost)
-			if p.streak++; !lost {
-				p.streak = 0
-			}
-			// A path's own trouble says nothing about the link that all share.
-			if !e.filler && p.share.weight > 0.5 {
-				s.uplink(e.uplink).control.Resolved(s.now, e.Stamp, p.streak)
-			}
-		}
+		p.sender.settled(s, p, e)
 		p.sent.Pop()
 	}
 }

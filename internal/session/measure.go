@@ -35,7 +35,7 @@ func (s *Session) measure(p *path, e *sentPacket, f *wire.Receipt) {
 	if s.measureCongestion(p); s.telling(p, e) {
 		s.measureDelay(p, e, f, rtt)
 	}
-	if p.kind == Unordered && !p.closed && s.align(p, dated{e.At, f.Arrival}) && !s.avoided(p) {
+	if !p.SelfPaced && !p.closed && s.align(p, dated{e.At, f.Arrival}) && !s.avoided(p) {
 		s.uplink(e.uplink).control.Queued(s.now, e.Stamp, p.delay.QueueOf(e.At, f.Arrival))
 	}
 }
@@ -93,25 +93,7 @@ func (s *Session) measureDelay(p *path, e *sentPacket, f *wire.Receipt, rtt time
 	if s.reviewLeader(p, rtt); u.control == s.control {
 		s.route.rtt = quickest
 	}
-	if p.kind == Unordered {
-		if !u.measured {
-			u.measured = true
-			u.control.Start(rtt)
-		}
-		if !s.avoided(p) {
-			if u.control.Delayed(s.now, e.Stamp, &p.delay, least) {
-				for _, o := range s.paths {
-					if o.uplink == p.uplink {
-						o.delay.Rebase()
-					}
-				}
-			}
-			s.reviewShare(p)
-			s.route.run.queue += (max(p.delay.Queue-p.delay.Noise, 0) - s.route.run.queue) / 16
-		}
-	} else {
-		s.measurePipe(p, rtt, p.delay.Queue-queue)
-	}
+	p.sender.measured(s, p, e, sample{rtt: rtt, step: p.delay.Queue - queue, least: least})
 	if e.Sequence%16 == 0 || s.route.measured.ToBench == 0 {
 		s.answer.ownRepeats, s.answer.peerRepeats = repeatsAt(s.control.Loss().Share()), repeatsAt(s.route.missed.Value)
 		s.route.measured = health.QuestionsAt(s.control.Loss().Share(), s.route.missed.Value)

@@ -89,14 +89,6 @@ func (s *Session) noteStall() { s.pipes.calm, s.pipes.stalledAt = 0, s.now }
 func (p *path) carriesBulk() bool { return p.receipted < p.pipe.bulkTo }
 func (p *path) lagging() bool     { return p.receipted < p.pipe.laggingTo }
 
-// lag notes that p has held its oldest packet, e, for too long.
-func (p *path) lag(e *sentPacket) {
-	if e.missing && p.pipe.reorders {
-		return // it holds nothing else up
-	}
-	p.pipe.laggingTo = p.oldest() + uint64(p.judged) + 1
-}
-
 // held returns how long p has had its oldest packet in flight.
 func (s *Session) held(p *path) time.Duration {
 	if p.judged == p.sent.Len() {
@@ -113,33 +105,9 @@ func (s *Session) behind(p *path) time.Duration {
 	return s.held(p)
 }
 
-// measurePipe takes a round trip, and the step in the one-way delay that came with it.
-func (s *Session) measurePipe(p *path, rtt, step time.Duration) {
-	l := &p.pipe
-	if l.first = cmp.Or(l.first, rtt); l.least == 0 || rtt < l.least {
-		l.least = rtt
-	} else if l.window.Small() {
-		l.least = max(l.least, p.delay.Least()) // the delay is not of our making
-	}
-	s.pipes.least = min(cmp.Or(s.pipes.least, rtt), rtt)
-	s.measureRoute(p, rtt)
-	l.queue.Add(s.now, p.delay.Queue, l.least)
-	if (p.carriesBulk() || l.queue.Value() > fullQueue) && s.linkQueue(p) > fullQueue {
-		s.pipes.fullTo = s.now + fullFor
-	}
-	l.back += (max(rtt-l.least-p.delay.Queue, 0) - l.back) / 8
-	if s.now-l.stalledAt > 20*l.least {
-		l.stall, l.stalledAt = l.stall*7/8, s.now
-	}
-	if step > l.least*3/4+10*time.Millisecond {
-		s.noteStall()
-		l.stall = min(max(l.stall, step), 5*l.least)
-	}
-}
-
 // gauges reports whether o shows what p's link is like, with no queue at its own carrier.
 func (s *Session) gauges(o, p *path) bool {
-	return o != p && o.kind == Ordered && !o.carriesBulk() && s.now-o.pipe.movedAt < time.Second
+	return o != p && o.SelfPaced && !o.carriesBulk() && s.now-o.pipe.movedAt < time.Second
 }
 
 // standingTrip returns p's least round trip, with the delay that has stood for seconds in front
@@ -187,30 +155,6 @@ func (s *Session) span(p *path) time.Duration {
 	return span + min(2*l.stall+min(l.stall, 3*l.least/2), most)
 }
 
-func (s *Session) pipeDelivered(p *path, e *sentPacket) {
-	span := s.span(p)
-	if s.pipes.alone && s.now >= s.pipes.reservedTo {
-		// Beside other paths, a queue this long would be sent twice.
-		span += min(p.pipe.back, maxPipeAge/5)
-	} else if s.pipes.alone {
-		// A slow link's own queue can pass for a long route, and all that is urgent waits in it.
-		span = min(span, max(8*p.pipe.bare(), maxPipeAge/3))
-	}
-	p.pipe.window.Delivered(s.now, e.At, int(e.size), span)
-	p.pipe.limit.Delivered(s.now, e.Stamp, int(e.size), p.pipe.window.Bytes(), s.budget(p))
-	if s.pipes.calm++; e.At < p.downAt || e.missing {
-		s.noteStall() // one so long that the path was benched, and measured nothing
-	}
-	p.pipe.movedAt = s.now
-	p.pipe.delivered.Add(s.now, int(e.size))
-	if e.asks {
-		p.pipe.late.Count(s.now-e.At > p.pipe.least+callDeadline+maxReceiptDelay, calmPackets)
-	}
-	if p.pipe.reorders = p.pipe.reorders || e.missing; p.pipe.reorders {
-		s.pipes.overtaken.Count(e.missing, calmPackets)
-	}
-}
-
 // receiptPipe returns the path for receipts: the one that heard last, which under
 // bulk is the one that carries it.
 func (s *Session) receiptPipe(usable []*path) *path {
@@ -223,17 +167,4 @@ func (s *Session) receiptPipe(usable []*path) *path {
 // pipeTimeout bounds a timeout by what an Ordered path's stalls make sensible.
 func (p *path) pipeTimeout(t time.Duration) time.Duration {
 	return min(max(t, p.pipe.least+2*p.pipe.stall)+pipeQuiet, max(maxOrderedTimeout, 2*p.pipe.least))
-}
-
-// pipeLossAt returns when to stop waiting for a packet. It will come, unless the
-// relay dropped it, but if the path has stopped or crawls, another is quicker.
-func (p *path) pipeLossAt(e *sentPacket) Time {
-	switch {
-	case e.missing && p.pipe.reorders:
-		return e.At + min(p.overtakenFor(), maxPipeAge)
-	case e.missing:
-		return e.At // its carrier's queue dropped it
-	}
-	patience := max(p.timeout(), time.Second, p.pipe.least+2*p.pipe.stall)
-	return min(max(e.At, p.pipe.movedAt)+patience, e.At+max(maxPipeAge, 5*patience/3))
 }

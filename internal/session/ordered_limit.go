@@ -1,10 +1,6 @@
 package session
 
-import (
-	"time"
-
-	"larchway.example/larchway/internal/session/rate"
-)
+import "time"
 
 const (
 	// A path may hold what it delivers in so many round trips, within these bounds.
@@ -36,6 +32,16 @@ func (s *Session) budget(p *path) time.Duration {
 	return max(budget, 2*bare)
 }
 
+// fits reports whether an Ordered path's window lets one more packet onto it. Urgent
+// packets may go a little over, so that bulk never shuts them out.
+func (s *Session) fits(p *path, urgent bool) bool {
+	window := p.pipe.room()
+	if urgent && !s.slowPipe(p) {
+		window += window / 2
+	}
+	return p.inflight < window
+}
+
 // lonePipeCrawls reports that a copy could only follow the first, on a link with no room for it.
 func (s *Session) lonePipeCrawls() bool { return s.turns.crawling && s.lonePipe() != nil }
 
@@ -51,7 +57,7 @@ func (s *Session) lonePipe() (lone *path) {
 		if !s.inUse(p) {
 			continue
 		}
-		if lone != nil || p.kind != Ordered {
+		if lone != nil || !p.SelfPaced {
 			return nil
 		}
 		lone = p
@@ -71,20 +77,9 @@ func (s *Session) pace() (pace float64) {
 		return s.control.Pace(s.now)
 	}
 	for _, p := range s.paths {
-		if p.kind == Ordered && s.inUse(p) {
+		if p.SelfPaced && s.inUse(p) {
 			pace += float64(p.pipe.limit.Bytes()) / s.budget(p).Seconds()
 		}
 	}
 	return pace
-}
-
-// pipeSent returns the stamp of a packet that leaves on p.
-func (s *Session) pipeSent(p *path) rate.Stamp {
-	if p.next == 0 {
-		p.pipe.firstAt = s.now
-		for _, o := range s.paths {
-			p.pipe.limit.Follow(&o.pipe.limit)
-		}
-	}
-	return p.pipe.limit.Sent(s.now, p.inflight == 0 && !p.lagging())
 }

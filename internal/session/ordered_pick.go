@@ -216,10 +216,10 @@ func (s *Session) prompt(p *path) bool {
 	return late.Value < oftenLate && late.Weight >= calmPackets/2 && !p.lagging() && s.held(p) < p.pipe.least+2*callDeadline && s.fits(p, true)
 }
 
-// pipeRepairs returns how many repairs a block gets. Paths that are read out of
+// repairs returns how many repairs a block gets. Paths that are read out of
 // order lose packets one by one, for all that a waiting reader can tell. Any other
 // is late with a whole block at once, so each needs a whole block's worth.
-func (s *Session) pipeRepairs(b *block, usable []*path) (n int) {
+func (pipeSender) repairs(s *Session, b *block, usable []*path) (n int) {
 	var list [maxPaths]*path
 	express := s.expressPipes(usable, list[:0], b.lane)
 	if slices.ContainsFunc(express, func(p *path) bool { return p.pipe.reorders && p.health.Proven() }) {

@@ -15,15 +15,6 @@ import (
 // PathID names a path. The client chooses ids, and they only grow.
 type PathID uint32
 
-// PathKind says what a path's carrier does about loss.
-type PathKind uint8
-
-// The kinds of path.
-const (
-	Unordered PathKind = iota // loses packets: quic
-	Ordered                   // resends them itself, and stalls meanwhile: tls
-)
-
 // PathState is a path's health.
 type PathState = health.State
 
@@ -48,8 +39,9 @@ const (
 
 // path is the core's view of one join.
 type path struct {
+	Traits
 	id       PathID
-	kind     PathKind
+	sender   sender
 	uplink   UplinkID
 	placed   signal // tells the peer its uplink
 	told     bool   // it has been raised
@@ -83,7 +75,7 @@ type path struct {
 	streak    int // packets lost in a row
 	blackHole blackHole
 	share     share
-	pipe      pipe // Ordered only
+	pipe      pipe // only if it is SelfPaced
 
 	// Receiving.
 	arrived receipt.Log
@@ -99,7 +91,7 @@ type path struct {
 // PathStatus is a snapshot of a path.
 type PathStatus struct {
 	ID        PathID
-	Kind      PathKind
+	Traits    Traits
 	State     PathState
 	Proven    bool // ever
 	Throttled bool // delivers far less than its siblings
@@ -115,7 +107,7 @@ type PathStatus struct {
 // AddPath starts using a join. The client calls it when the exit accepts the
 // join, and the exit on the join's first packet. rtt is the handshake's
 // estimate, or 0. proven says that the carrier was proven under an earlier join.
-func (s *Session) AddPath(now Time, id PathID, kind PathKind, rtt time.Duration, proven bool) {
+func (s *Session) AddPath(now Time, id PathID, traits Traits, rtt time.Duration, proven bool) {
 	s.now = now
 	if s.detached || s.path(id) != nil {
 		return
@@ -127,8 +119,9 @@ func (s *Session) AddPath(now Time, id PathID, kind PathKind, rtt time.Duration,
 		rtt = s.rtt()
 	}
 	p := &path{
+		Traits:  traits,
 		id:      id,
-		kind:    kind,
+		sender:  traits.sender(),
 		delay:   rate.NewDelay(rtt),
 		share:   share{weight: 1, pass: s.route.pass},
 		askedAt: now - keepAliveMax, // so the client probes it at once
@@ -137,7 +130,7 @@ func (s *Session) AddPath(now Time, id PathID, kind PathKind, rtt time.Duration,
 		heardAt: now,
 		skipAt:  s.nextSkip(0),
 	}
-	p.arrived.Stalls, p.health.Passive = kind == Ordered, s.config.Role == Exit
+	p.arrived.Stalls, p.health.Passive = traits.Resends, s.config.Role == Exit
 	p.verdict = signal{kind: pathSignal, path: p}
 	if proven {
 		p.health.Prove()
@@ -146,7 +139,7 @@ func (s *Session) AddPath(now Time, id PathID, kind PathKind, rtt time.Duration,
 			s.raise(&p.verdict)
 		}
 	}
-	if kind == Unordered {
+	if !traits.SelfPaced {
 		s.relieveSilentPaths(rtt)
 	}
 	// Joins can reach the exit in any order, and both ends must agree on which path is the newest.
@@ -166,7 +159,7 @@ func (s *Session) relieveSilentPaths(rtt time.Duration) {
 		return
 	}
 	for _, p := range s.paths {
-		if p.kind == Unordered && rtt < p.timeout() {
+		if !p.Resends && rtt < p.timeout() {
 			s.presumeAllLost(p)
 		}
 	}
@@ -267,8 +260,8 @@ func (s *Session) reviewPaths() {
 		if state == p.reported {
 			continue
 		}
-		if state >= Benched && p.kind == Unordered {
-			s.presumeAllLost(p) // an Ordered path still holds them, and lags in its own time
+		if state >= Benched && !p.Resends {
+			s.presumeAllLost(p) // one that resends still holds them, and lags in its own time
 		}
 		if state == Abandoned && s.config.Role == Client {
 			s.raiseLazily(&p.verdict)
@@ -295,7 +288,7 @@ func (s *Session) Paths() []PathStatus {
 			continue
 		}
 		list = append(list, PathStatus{
-			ID: p.id, Kind: p.kind, State: p.reported, Proven: p.health.Proven(), Throttled: p.share.throttled(s.now),
+			ID: p.id, Traits: p.Traits, State: p.reported, Proven: p.health.Proven(), Throttled: p.share.throttled(s.now),
 			RTT: p.delay.Smoothed, Loss: p.loss.Value, Awaiting: p.health.Awaiting() || p.receipted == 0, LastHeard: p.heardAt, Worked: p.health.Worked(),
 			BytesSent: p.bytesSent, BytesReceived: p.bytesReceived,
 		})
@@ -321,10 +314,11 @@ func (s *Session) rtt() time.Duration {
 }
 
 // timeout returns how long after sending a packet its receipt is overdue.
+// It is asked too often for each packet to be a call to the sender.
 func (p *path) timeout() time.Duration {
 	d := &p.delay
 	t := d.Smoothed + max(4*d.Variance, d.Smoothed/16, p.reorder) + maxReceiptDelay + 5*time.Millisecond
-	if p.kind == Ordered {
+	if p.SelfPaced {
 		return p.pipeTimeout(t)
 	}
 	if p.lastTrip > 0 {
@@ -337,7 +331,7 @@ func (p *path) timeout() time.Duration {
 func (s *Session) timing(p *path) health.Timing {
 	t := health.Timing{RTT: p.delay.Least(), Bare: s.congestion.bare.Value(), Timeout: p.timeout(), Questions: s.route.questions()}
 	t.Slack = 2 * max(p.lastTrip-health.MinGap/2, 0)
-	if p.kind == Unordered && p.lastTrip > t.Timeout {
+	if !p.Resends && p.lastTrip > t.Timeout {
 		// Otherwise a path that has slowed is benched before each answer, and never measured.
 		t.Timeout = max(t.Timeout, min(p.lastTrip*5/4, maxLateness))
 	}

@@ -132,7 +132,7 @@ func (s *Session) probeAt(p *path) Time {
 // a download, packets and receipts can both keep coming without proving one.
 func (s *Session) insistAt(p *path) Time {
 	gap := s.routineGap(p)
-	if p.kind == Ordered {
+	if p.Resends {
 		gap = health.MaxGap // the carrier resends the last
 	}
 	if p.health.Silent() {
@@ -144,14 +144,14 @@ func (s *Session) insistAt(p *path) Time {
 // questionAt returns when a path that is not abandoned is next due a question.
 func (s *Session) questionAt(p *path) Time {
 	switch {
-	case p.probeWanted && p.kind != Ordered && !s.Congested():
+	case p.probeWanted && !p.Resends && !s.Congested():
 		return p.probeAt // a takeover counts on these, even while earlier ones are on the way
 	case p.health.Silent():
 		return s.retryAt(p)
 	case p.lagging():
 		return p.probeAt // the relay may have dropped the last of what it held
 	case s.config.Role != Client:
-		if s.heardIdle || s.allFreeze || p.kind == Ordered || p.askedAt > s.heardAt+quietBeat {
+		if s.heardIdle || s.allFreeze || p.Resends || p.askedAt > s.heardAt+quietBeat {
 			return Never
 		}
 		return s.heardAt + 2*quietBeat // the heartbeats have stopped; see probeAt
@@ -198,7 +198,7 @@ func (s *Session) heartbeatAt(p *path) Time {
 // routineGap returns how long a path that has yet to answer may go unasked.
 func (s *Session) routineGap(p *path) time.Duration {
 	gap := health.MaxGap
-	if p.kind == Ordered {
+	if p.Resends {
 		gap = health.MinGap // TCP's stalls need all the patience there is
 	} else if !s.Congested() {
 		// Behind a long queue, answers must follow each other within what is left.
@@ -227,7 +227,7 @@ func (s *Session) retryAt(p *path) Time {
 	case s.Congested():
 		// One retry for each timeout on a link that was clean, and more by its usual loss.
 		return max(overdue, p.probeAt, p.askedAt+t.Timeout*cleanQuestions/time.Duration(t.ToBench))
-	case !client || p.kind == Ordered:
+	case !client || p.Resends:
 		return max(overdue, p.probeAt)
 	}
 	at, lastCall := overdue, p.health.LastCall(t)
@@ -245,14 +245,14 @@ func (s *Session) retryAt(p *path) Time {
 func (s *Session) probed(p *path) {
 	gap := p.health.RetryGap(s.now, s.timing(p))
 	switch {
-	case s.allFreeze && s.config.Role == Exit && p.kind == Unordered && p.receipted == 0 && s.now < p.heardAt+health.AbandonWithin:
+	case s.allFreeze && s.config.Role == Exit && !p.Resends && p.receipted == 0 && s.now < p.heardAt+health.AbandonWithin:
 		// The client repeats little where bytes are short, so a new path's silence is most likely chance.
 	case p.health.State() == Abandoned:
 		gap = parkedProbes
 		if s.Congested() {
 			gap = max(gap, min(s.congestion.queue, 3*gap))
 		}
-	case p.kind == Ordered:
+	case p.Resends:
 		gap = health.MinGap // the carrier resends the first
 	}
 	p.probeAt = s.now + gap*3/4 + s.jitter(gap/2)

@@ -121,19 +121,10 @@ func (s *Session) flooded() bool {
 
 // protecting reports whether repair is worth sending on these paths now.
 func (s *Session) protecting(usable []*path) bool {
-	switch {
-	case s.allFreeze, s.saving && s.trickles():
+	if s.allFreeze || s.saving && s.trickles() {
 		return false
-	case usable[0].kind == Ordered:
-		return true // pickPipe decides
-	case s.tooSlowForCopies():
-		return false
-	case s.Congested():
-		return s.control.Loss().Share() > 0.1
-	case s.unsure(usable):
-		return true
 	}
-	return s.control.Loss().Bound() > leastLoss
+	return usable[0].sender.protects(s, usable)
 }
 
 // lane returns how the stream's next bytes are protected. In the middle of a
@@ -261,11 +252,7 @@ func (s *Session) closeBlocks(usable []*path, next *Stream) {
 
 func (s *Session) closeBlock(b *block, usable []*path) {
 	loss := s.control.Loss()
-	if usable[0].kind == Unordered {
-		b.repairs = s.repairCount(b, usable)
-	} else {
-		b.repairs = s.pipeRepairs(b, usable)
-	}
+	b.repairs = usable[0].sender.repairs(s, b, usable)
 	if s.now-s.heardAt > unsureAfter && b.sources <= 4 {
 		b.repairs = max(b.repairs, b.sources*(len(usable)-1)) // any one path will do
 	}
@@ -296,34 +283,10 @@ func (s *Session) closeBlock(b *block, usable []*path) {
 // a whole flight's worth follows at intervals, until a receipt ends the block.
 func (s *Session) fadeCopies(b *block, usable []*path) int {
 	loss := s.control.Loss()
-	if b.lane != shortLane || usable[0].kind != Unordered || !loss.Fading() || s.Congested() {
+	if b.lane != shortLane || usable[0].Resends || !loss.Fading() || s.Congested() {
 		return 0
 	}
 	return int(math.Ceil(math.Log(3*s.risk(b.lane)/loss.Bound()) / math.Log(fadeLasts)))
-}
-
-// repairCount returns how many repairs a block needs on Unordered paths.
-func (s *Session) repairCount(b *block, usable []*path) int {
-	loss := s.control.Loss()
-	if b.lane == flightLane {
-		return repair.Count(b.sources, loss.Share(), b.outlast(loss.Burst()), s.risk(b.lane))
-	}
-	n := repair.Count(b.sources, loss.Bound(), b.outlast(loss.Burst()), s.risk(b.lane))
-	if s.hasRoomToSpare(b) {
-		brief := s.control.Bytes(s.rtt()/8) / (b.encoder.Size() + overhead)
-		n = min(repair.Count(b.sources, loss.Bound(), b.outlast(loss.Burst()), idleRisk), n+brief)
-	}
-	if others := len(usable) - 1; s.unsure(usable) && !s.Congested() {
-		// Any one path may be dead. That is rare, so it needs less certainty.
-		live := repair.Count(b.sources, loss.Bound(), b.outlast(loss.Burst()), max(deadPathRisk, s.risk(b.lane)))
-		n = max(n, live+(b.sources+live+others-1)/others)
-	}
-	if s.turns.classes[0].Len()+s.signals.urgent.Len()+s.unsent.Len() > 0 {
-		// Other short flights wait meanwhile, and on a slow link for longer than a resend takes.
-		brief := s.control.Bytes(s.rtt()/4) / (b.encoder.Size() + overhead)
-		n = min(n, max(brief, repair.Count(b.sources, loss.Share(), 1, backloggedRisk)))
-	}
-	return min(n, repair.MaxRepairs)
 }
 
 // risk returns the lane's accepted risk. It rises towards certainty while repair

@@ -49,7 +49,7 @@ func (s *Session) HandlePacket(now Time, id PathID, number uint64, packet []byte
 	for _, u := range s.uplinks {
 		u.throughBefore = u.throughAt
 	}
-	if p.bytesReceived += uint64(len(packet)); p.kind == Ordered {
+	if p.bytesReceived += uint64(len(packet)); p.SelfPaced {
 		p.pipe.received.Add(s.now, len(packet))
 	}
 
@@ -57,7 +57,7 @@ func (s *Session) HandlePacket(now Time, id PathID, number uint64, packet []byte
 	if err := s.handleFrames(packet, &a, false); err != nil {
 		return fmt.Errorf("session: %w", err)
 	}
-	if p.kind == Ordered && a.receipts > 0 {
+	if p.Resends && a.receipts > 0 {
 		s.dropLateDatagrams(events)
 	}
 	s.takeHint(a.hint, len(packet), gap)
@@ -79,7 +79,7 @@ func (s *Session) HandlePacket(now Time, id PathID, number uint64, packet []byte
 // gap is an outage, and counts as a short one.
 func (s *Session) countMissed(p *path, number uint64) {
 	const longestGap, memory = 8, 200
-	if next := p.arrived.Next(); p.kind == Unordered && number >= next && !s.Congested() {
+	if next := p.arrived.Next(); !p.Resends && number >= next && !s.Congested() {
 		gap := float64(min(number-next, longestGap))
 		s.route.missed.Add(gap/(gap+1), gap+1, memory)
 	}

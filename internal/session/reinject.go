@@ -84,7 +84,7 @@ func (s *Session) draftReinjection(d *draft, usable []*path, sending bool) *path
 		if p.closed || p.paused || p != n.quickest && s.allFreeze {
 			continue
 		}
-		if s.limited() || s.allFreeze && (!s.allowed(p) || p.kind == Ordered && !s.paced(p)) {
+		if s.limited() || s.allFreeze && (!s.allowed(p) || p.SelfPaced && !s.paced(p)) {
 			return nil // the round waits for the account's limit, or a censor's allowance
 		}
 		if !s.allowed(p) && p.inflight >= lifelineReinjection {
@@ -104,7 +104,7 @@ func (s *Session) draftReinjection(d *draft, usable []*path, sending bool) *path
 			s.addSignals(d, &s.signals.urgent) // answers can leave the pacer no room for these either
 		}
 		if len(d.bytes) > 0 {
-			if p.kind == Ordered && p.next == 0 && d.room() >= roomForReceipts {
+			if p.Resends && p.next == 0 && d.room() >= roomForReceipts {
 				s.addReceipts(d, p) // no answer has gone ahead of it
 			}
 			s.charge(p, len(d.bytes))
@@ -117,7 +117,7 @@ func (s *Session) draftReinjection(d *draft, usable []*path, sending bool) *path
 
 // newPipe reports that all depends on one Ordered path, which has carried nothing yet.
 func (s *Session) newPipe(usable []*path) bool {
-	return len(usable) == 1 && usable[0].kind == Ordered && usable[0].next == 0 && !s.allFreeze
+	return len(usable) == 1 && usable[0].Resends && usable[0].next == 0 && !s.allFreeze
 }
 
 // worthTrying reports whether p may deliver, whatever its health is thought to be.
@@ -180,13 +180,10 @@ func (s *Session) planReinjections(usable []*path, resuming bool) {
 
 // quickest returns the path for a stream's first tries, or nil.
 func (s *Session) quickest(usable []*path) *path {
-	switch {
-	case len(usable) == 0:
+	if len(usable) == 0 {
 		return nil
-	case usable[0].kind == Ordered:
-		return slices.MinFunc(usable, func(a, b *path) int { return cmp.Compare(s.behind(a), s.behind(b)) })
 	}
-	return slices.MinFunc(usable, func(a, b *path) int { return cmp.Compare(a.lastTrip, b.lastTrip) })
+	return usable[0].sender.quickest(s, usable)
 }
 
 // strained reports a link so slow or so backed up that a resend may come too late.

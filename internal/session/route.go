@@ -27,6 +27,8 @@ type router struct {
 	measured   health.Questions
 	missed     rate.Mean // of the peer's packets
 
+	usable [maxPaths]*path // room for that list, which would otherwise be made on the heap for each packet
+
 	pass   float64 // virtual time of the stride scheduler
 	train  train
 	run    run
@@ -88,7 +90,7 @@ func (s *Session) reviewShare(p *path) {
 	var excess time.Duration
 	losing, heaviest := false, 0.0
 	sibling := func(o *path) bool {
-		return o != p && !o.closed && o.kind == p.kind && o.uplink == p.uplink && s.standing(o) == s.standing(p) && s.now-o.share.reviewAt <= 4*s.rtt()
+		return o != p && !o.closed && o.Traits == p.Traits && o.uplink == p.uplink && s.standing(o) == s.standing(p) && s.now-o.share.reviewAt <= 4*s.rtt()
 	}
 	for _, o := range s.paths {
 		if !sibling(o) {
@@ -139,7 +141,10 @@ const (
 )
 
 func (s *Session) standing(p *path) int {
-	standing := int(p.kind)
+	standing := standingProven
+	if p.SelfPaced {
+		standing = standingProvenOrdered
+	}
 	switch {
 	case p.closed || p.paused || !p.health.Delivering():
 		return standingNone
@@ -147,7 +152,7 @@ func (s *Session) standing(p *path) int {
 		standing = standingAvoided
 	case s.secondChoice(p):
 		standing = standingRetired
-	case !p.health.Proven() && (p.kind == Ordered || s.control.Rate() > crawl):
+	case !p.health.Proven() && (p.SelfPaced || s.control.Rate() > crawl):
 		standing += standingTrial
 	}
 	return standing
@@ -161,19 +166,19 @@ func (s *Session) overdue(p *path) bool {
 // suspect reports that p is overdue, and has missed more questions than loss often takes. At 30% loss
 // every other heartbeat goes unanswered, which is no reason to hold a stream back or to prefer a path on trial.
 func (s *Session) suspect(p *path) bool {
-	return (p.kind == Ordered || !p.health.Proven() || p.unanswered >= (s.route.questions().ToBench-1)/2) && s.overdue(p)
+	return (p.Resends || !p.health.Proven() || p.unanswered >= (s.route.questions().ToBench-1)/2) && s.overdue(p)
 }
 
 // reviewQueue avoids p if it answers from behind a queue so much longer than a
 // sibling's that even a path on trial is the better bet.
 func (s *Session) reviewQueue(p *path) {
-	long := p.kind == Unordered && p.delay.Queue >= rate.LongQueue
+	long := !p.SelfPaced && p.delay.Queue >= rate.LongQueue
 	if !long && !s.avoided(p) {
 		return
 	}
 	short := func(o *path) bool { return s.standing(o) < standingAvoided && o.delay.Queue < rate.LongQueue }
 	quicker := func(o *path) bool {
-		return o.kind == Unordered && o.uplink == p.uplink && o.receipted > 0 && short(o) && !s.overdue(o) &&
+		return !o.SelfPaced && o.uplink == p.uplink && o.receipted > 0 && short(o) && !s.overdue(o) &&
 			3*(o.delay.Least()+o.delay.Queue) < p.delay.Least()+p.delay.Queue
 	}
 	switch {
@@ -205,7 +210,7 @@ func (s *Session) usable(list []*path) []*path {
 		standing := s.standing(p)
 		switch down := s.uplinkOverdue(p); {
 		case standing == standingNone:
-		case down && p.kind == Unordered:
+		case down && !p.SelfPaced:
 			standing = standingAvoided + standingOverdue // a backup may be overdue only because its receipts were sent here
 		case down || s.suspect(p):
 			standing += standingOverdue
@@ -219,37 +224,6 @@ func (s *Session) usable(list []*path) []*path {
 	}
 	return list
 }
-
-// pick returns the Unordered path for the next packet, or nil if none may take
-// it now. Paths take turns, so that one's death costs a block only a few symbols.
-func (s *Session) pick(paths []*path, h rate.Haste) *path {
-	if !s.admits(h) {
-		return nil
-	}
-	var wide, sure [maxPaths]*path
-	if paths = s.passingLarge(paths, wide[:0]); h == rate.Urgent {
-		paths = preferred(paths, sure[:0], s.sure)
-	}
-	var best *path
-	for _, p := range paths {
-		if (best == nil || p.share.pass < best.share.pass) && p.suits(h, paths) {
-			best = p
-		}
-	}
-	return best
-}
-
-// suits reports whether p is about as quick as any of the paths, for such a packet.
-// An awaited one keeps to the shortest routes, but does not flee a queue: it is heavy enough to take that along.
-func (p *path) suits(h rate.Haste, paths []*path) bool {
-	return h == rate.Unhurried || !slices.ContainsFunc(paths, func(o *path) bool {
-		quickest := o.expected(h)
-		return p.expected(h) > quickest+pathSpread(quickest)
-	})
-}
-
-// pathSpread returns how much longer than the quickest round trip another still counts as about as quick.
-func pathSpread(quickest time.Duration) time.Duration { return max(quickest/8, 10*time.Millisecond) }
 
 // preferred fills list with the paths that are good. If none is, it returns them all.
 func preferred(paths, list []*path, good func(*path) bool) []*path {
@@ -284,16 +258,6 @@ func (p *path) expected(h rate.Haste) time.Duration {
 		return 2*rtt + 20*time.Millisecond
 	}
 	return rtt
-}
-
-// fits reports whether an Ordered path's window lets one more packet onto it. Urgent
-// packets may go a little over, so that bulk never shuts them out.
-func (s *Session) fits(p *path, urgent bool) bool {
-	window := p.pipe.room()
-	if urgent && !s.slowPipe(p) {
-		window += window / 2
-	}
-	return p.inflight < window
 }
 
 // admits reports whether the window that all Unordered paths share has room for such a packet.

@@ -59,8 +59,7 @@ func (s *Session) PollPacket(now Time, buf []byte) (Packet, bool) {
 	d := draft{bytes: buf[:0], limit: MaxPacket}
 	p := s.continueRun(&d)
 	if p == nil {
-		var list [maxPaths]*path
-		usable := s.usable(list[:0])
+		usable := s.usable(s.route.usable[:0])
 		if len(usable) > 0 {
 			s.control = s.uplink(usable[0].uplink).control
 		}
@@ -121,7 +120,7 @@ func (s *Session) asksAlong(p *path) bool {
 		return !s.Congested() || s.now >= p.probeAt
 	}
 	// Only a round trip tells packets that are late from a clock that has stood; see measure.
-	if p.kind == Ordered && s.route.inbound.waited >= lateDatagram && !p.health.Silent() {
+	if p.Resends && s.route.inbound.waited >= lateDatagram && !p.health.Silent() {
 		return true
 	}
 	// Beside a long queue, a path that was never measured may be a way round it.
@@ -154,7 +153,7 @@ func (s *Session) draftPayload(d *draft, usable []*path) *path {
 	if p := s.followFiller(d); p != nil {
 		return p
 	}
-	s.blocks.on, s.turns.ordered = s.protecting(usable), usable[0].kind == Ordered
+	s.blocks.on, s.turns.ordered = s.protecting(usable), usable[0].SelfPaced
 	if s.turns.crawling = s.pace() < crawl; s.turns.ordered {
 		s.reviewBacklog(usable)
 	}
@@ -193,7 +192,7 @@ func (s *Session) draftPayload(d *draft, usable []*path) *path {
 	h, ahead, bulk := s.haste(kind, l, next), s.urgentAhead(), false
 	switch {
 	case kind == workFiller:
-		if h, ahead = rate.Unhurried, 0; s.onTrial().kind == Ordered || s.admits(rate.Awaited) {
+		if h, ahead = rate.Unhurried, 0; s.onTrial().SelfPaced || s.admits(rate.Awaited) {
 			p = s.onTrial()
 		}
 	case (kind == workStream || kind == workRepair) && s.trainPath(usable) != nil:
@@ -201,23 +200,18 @@ func (s *Session) draftPayload(d *draft, usable []*path) *path {
 		d.limit -= wire.MinHint
 	case kind == workCall:
 		p = s.callPath(usable)
-	case usable[0].kind == Ordered:
-		p, protect = s.pickPipe(usable, kind, l, next)
-	case kind == workDatagram && s.control.Loss().Share() < leastLongLoss:
-		p = s.flowletPath(usable, h)
-	case h == rate.Urgent:
-		p = s.pick(usable, h)
 	default:
-		p, bulk = s.pickBulk(usable, h), true
+		c := usable[0].sender.choose(s, usable, payload{work: kind, lane: l, stream: next, haste: h, protect: protect})
+		p, protect, bulk = c.path, c.protect, c.bulk
 	}
 	if p == nil || !bulk && !follows && !s.pacedAhead(p, ahead) {
 		return nil
 	}
 
 	d.haste, d.bulk = h, h != rate.Urgent
-	// An Ordered path keeps a packet through any outage. A receipt has the
+	// A carrier that resends keeps a packet through any outage. A receipt has the
 	// time on it, by which the peer can tell; see dropLateDatagrams.
-	dated := p.kind == Ordered && (kind == workDatagram || kind == workRepair && s.repairDue().lane == datagramLane)
+	dated := p.Resends && (kind == workDatagram || kind == workRepair && s.repairDue().lane == datagramLane)
 	switch {
 	case kind == workFiller:
 		s.route.trialDebt -= MaxPacket
@@ -325,14 +319,7 @@ func (s *Session) paced(p *path) bool { return s.pacedAhead(p, 0) }
 
 // pacedAhead is paced for a packet that may go so far ahead of the controller's pacer.
 func (s *Session) pacedAhead(p *path, ahead time.Duration) bool {
-	if !s.allowed(p) {
-		return false
-	}
-	if p.kind == Ordered {
-		return !s.allFreeze || p.inflight < allowanceWindow // a receipt will make room
-	}
-	ok, wake := s.control.Ready(s.now, ahead)
-	return ok || s.due(wake)
+	return s.allowed(p) && p.sender.ready(s, p, ahead)
 }
 
 // addFrames fills the draft with datagrams, or with signals and the bytes of

@@ -20,7 +20,7 @@
 //
 // To follow a byte, read stream.go (written), schedule.go (whose turn), send.go
 // (into a packet), protect.go (repair), route.go (onto a path), receive.go (out
-// again) and ledger.go (receipted or lost).
+// again) and ledger.go (receipted or lost). What differs between carriers is in sender.go.
 package session
 
 import (

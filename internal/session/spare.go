@@ -15,11 +15,12 @@ const (
 	loadSpan             = 1500 * time.Millisecond
 )
 
-// countLoad takes a packet of that size which leaves on an Unordered path.
-func (s *Session) countLoad(d *draft, size int) {
-	if !d.bulk && !d.filler {
-		s.blocks.load.Add(s.now, max(size-d.repair, 0))
+// load returns how much of a packet of that size cannot yield to repair.
+func (d *draft) load(size int) int {
+	if d.bulk || d.filler {
+		return 0
 	}
+	return max(size-d.repair, 0)
 }
 
 // repairRate returns the bytes a second that repair may take, if that share of an idle link is its due.

@@ -128,7 +128,7 @@ func (st *Stream) room() int {
 func (s *Session) roundBytes() int {
 	n := s.control.Bytes(max(s.rtt(), 2*time.Millisecond)) + s.addedBytes()
 	for _, p := range s.paths {
-		if p.kind == Ordered {
+		if p.SelfPaced {
 			n = max(n, p.pipe.window.Bytes())
 		}
 	}

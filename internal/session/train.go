@@ -31,12 +31,12 @@ func (s *Session) couple(d *draft, p *path) byte {
 	case s.inTrain() && p == t.path:
 		t.left--
 		return wire.HintFollows
-	case p.kind == Unordered && (d.filler || s.turns.peek() != nil) && !s.allFreeze:
+	case !p.SelfPaced && (d.filler || s.turns.peek() != nil) && !s.allFreeze:
 		*t = train{p, s.now, s.control.Train(s.now, d.haste), d.filler}
 		if d.filler {
 			t.left = min(t.left, 1)
 		}
-	case p.kind == Unordered && s.control.Untimed() && p.health.Proven() && !s.trickles() && !s.flooded():
+	case !p.SelfPaced && s.control.Untimed() && p.health.Proven() && !s.trickles() && !s.flooded():
 		*t = train{p, s.now, min(s.control.Train(s.now, d.haste), 1), true}
 	}
 	return 0

@@ -68,7 +68,7 @@ func (s *Session) uplinkOverdue(p *path) bool {
 		case o.closed:
 		case o.uplink == p.uplink:
 			heard = max(heard, o.heardAt)
-			if at := o.health.Overdue(health.Timing{Timeout: o.timeout()}); o.kind == Unordered && at <= s.now {
+			if at := o.health.Overdue(health.Timing{Timeout: o.timeout()}); !o.Resends && at <= s.now {
 				doubted = max(doubted, at)
 			}
 		case o.retired && !o.adds && s.config.Role == Exit:

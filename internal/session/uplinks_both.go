@@ -37,12 +37,12 @@ func (s *Session) reviewLeader(p *path, rtt time.Duration) {
 }
 
 func (p *path) canAdd() bool {
-	return p.adds && p.kind == Unordered && !p.closed && !p.paused && p.health.Delivering()
+	return p.adds && !p.SelfPaced && !p.closed && !p.paused && p.health.Delivering()
 }
 
 // secondChoice reports whether p is to carry what is waited for only while no other path can.
 func (s *Session) secondChoice(p *path) bool {
-	if leader := s.route.leader; leader != nil && leader.canAdd() && p.kind == Unordered {
+	if leader := s.route.leader; leader != nil && leader.canAdd() && !p.SelfPaced {
 		return p != leader
 	}
 	return p.retired
@@ -50,7 +50,7 @@ func (s *Session) secondChoice(p *path) bool {
 
 // adding reports whether p is to take bulk beside the paths in use.
 func (s *Session) adding(p *path) bool {
-	if s.uplink(p.uplink).control == s.control || p.kind == Ordered || s.standing(p) == standingNone {
+	if s.uplink(p.uplink).control == s.control || p.SelfPaced || s.standing(p) == standingNone {
 		return false
 	}
 	return p.adds || !p.retired && p.health.Proven() && slices.ContainsFunc(s.paths, (*path).canAdd)

@@ -31,8 +31,8 @@ type Pair struct {
 	flows   map[session.PathID]middlebox.FlowKey
 	dialled session.PathID
 	conns   []*Conn
-	kind    session.PathKind // of the paths that Dial adds
-	kinds   map[session.PathID]session.PathKind
+	kind    session.Traits // of the paths that Dial adds
+	kinds   map[session.PathID]session.Traits
 }
 
 // End is one session core and its driver.
@@ -65,8 +65,8 @@ type End struct {
 func (w *World) Connect(paths int) *Pair { return w.ConnectBy(session.Unordered, paths) }
 
 // ConnectBy starts a session on that many paths of one kind.
-func (w *World) ConnectBy(kind session.PathKind, paths int) *Pair {
-	p := &Pair{w: w, kind: kind, address: w.Subscriber(), flows: map[session.PathID]middlebox.FlowKey{}, kinds: map[session.PathID]session.PathKind{}}
+func (w *World) ConnectBy(kind session.Traits, paths int) *Pair {
+	p := &Pair{w: w, kind: kind, address: w.Subscriber(), flows: map[session.PathID]middlebox.FlowKey{}, kinds: map[session.PathID]session.Traits{}}
 	p.link = w.Link(p.address)
 	p.Client = p.newEnd(session.Client, middlebox.Up, 20<<20, 0)
 	p.startExit()
@@ -108,7 +108,7 @@ func (e *End) Now() session.Time { return e.clock.Reads(e.pair.w.Now) }
 func (p *Pair) Dial() session.PathID { return p.DialBy(p.kind) }
 
 // DialBy adds a path of that kind.
-func (p *Pair) DialBy(kind session.PathKind) session.PathID {
+func (p *Pair) DialBy(kind session.Traits) session.PathID {
 	relay := p.w.relays[int(p.dialled)%relayCount]
 	p.dialled++
 	p.kinds[p.dialled] = kind
@@ -164,7 +164,7 @@ func (e *End) Flush() {
 // carrier returns how a packet is sent on a path.
 func (e *End) carrier(id session.PathID) func(size int, arrive func()) {
 	w, flow := e.pair.w, e.pair.flows[id]
-	if e.pair.kinds[id] == session.Unordered {
+	if !e.pair.kinds[id].Resends {
 		return func(size int, arrive func()) { w.send(flow, e.dir, size, arrive) }
 	}
 	if e.tcp[id] == nil {

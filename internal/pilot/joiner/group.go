@@ -182,16 +182,12 @@ func (g *Group) AddPath(now Time, j *Join, keys *join.Keys) {
 	}
 	s.joins, g.paths = append(s.joins, j), append(g.paths, j)
 
-	kind := session.Unordered
-	if c.Kind.Ordered() {
-		kind = session.Ordered
-	}
 	// If the Hello was repeated, the answer may be to any copy.
 	rtt := now - j.Started
 	if (j.hellos > 1 || net.Conditions(now).AllFreeze) && c.RTT > 0 {
 		rtt = min(rtt, c.RTT)
 	}
-	g.Core.AddPath(now, j.Path, kind, rtt, c.Validated)
+	g.Core.AddPath(now, j.Path, session.TraitsOf(c.Kind.Ordered()), rtt, c.Validated)
 	g.Core.PausePath(now, j.Path, c.Paused)
 	if c.Draining {
 		g.Core.RetirePath(now, j.Path)
