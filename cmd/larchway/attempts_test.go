@@ -2,7 +2,6 @@ package main
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -78,15 +77,28 @@ func TestARepeatExtendsAnAccountWhoseNewExpiryAnEarlierRepeatHadNotHeardOf(t *te
 	d.contains("bob's expiry", d.run("user list"), "2091-01-31")
 }
 
-func TestAnExtensionThatFailedWithAnEarlierReleaseCanBeRepeated(t *testing.T) {
+func TestTwoPaymentsThatBothFailCountAsTwo(t *testing.T) {
 	d := newDeskWithItsExitDown(t)
-	a, at := testkit.Must(authority.Open("net")), new(authority.Attempts)
-	users := testkit.Must(a.FindUsers("ada"))
-	testkit.Must(a.Once(at, fmt.Sprintf("extend 30d[%v %d]", users[0].ID, users[0].ExpirySet), func() error { return extend(a, users, "30d") }))
-	_ = at.End(errors.New("no exit answers"))
-	a.Close()
-	d.run("user set --name ada --extend 30d --offline")
-	d.contains("after the repeat", d.run("user list"), "2090-01-31")
+	d.refuses("user set --name ada --extend 30d --key first", "no exit has been told")
+	d.refuses("user set --name ada --extend 30d --key second", "no exit has been told")
+	d.startExit("e1")
+	d.run("fleet sync")
+	d.contains("after both", d.run("user list"), "2090-03-02")
+	d.run("user set --name ada --extend 30d --key first")
+	d.contains("a late repeat", d.said, "no more time")
+	d.refuses("user set --name ada --extend 1d --key second", "another change")
+	d.refuses("user set --name ada --quota 1GB --key third", "goes with --extend")
+	d.contains("in the end", d.run("user list"), "2090-03-02")
+}
+
+func TestAKeyIsKnownToAFolderThatIsRestored(t *testing.T) {
+	d := newDeskWithItsExitDown(t)
+	d.startExit("e1")
+	const line = "user set --name ada --extend 1mo --key payment"
+	d.forget(line)
+	d.run(line + " --offline")
+	d.run(line)
+	d.contains("its expiry", d.run("user list"), "2090-02-01")
 }
 
 func TestWhatComesBetweenAnExtensionThatFailedAndTheNext(t *testing.T) {

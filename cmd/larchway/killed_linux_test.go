@@ -91,9 +91,8 @@ func TestAnExtensionThatIsKilledInItsLastInstantCanBeRepeated(t *testing.T) {
 	if isTraced(t) {
 		return
 	}
-	testkit.KnownIssue(t, "it was extended twice", "a command that is killed after its last write leaves the folder as one that has succeeded does")
 	d := newDeskWithItsExitDown(t)
-	const line = "user set --name ada --extend 30d --offline"
+	const line = "user set --name ada --extend 30d --key payment --offline"
 	if !killedAt(t, line, "exit_group", 1) {
 		t.Fatal("the command was not killed")
 	}

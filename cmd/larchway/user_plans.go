@@ -41,23 +41,55 @@ func (c accountCommand) changing(ask errand, change func(*authority.Authority, [
 	})
 }
 
-// extendOnce is extend, unless it repeats one that did not succeed.
-func extendOnce(cmd *cobra.Command, a *authority.Authority, at *authority.Attempts, users []authority.User, period string) error {
-	extended, err := a.ExtendOnce(at, period, users, func(users []authority.User) error { return extend(a, users, period) })
+// An extension is what "user set --extend" was given.
+type extension struct {
+	period, key string
+	attempts    authority.Attempts
+}
+
+// apply adds the period to each account's expiry, unless that has been done under the same key.
+func (e *extension) apply(cmd *cobra.Command, a *authority.Authority, users []authority.User) error {
+	if err := e.check(users); err != nil {
+		return err
+	}
+	if e.key == "" {
+		return e.applyWithNoKey(cmd, a, users)
+	}
+	repeats := 0
+	for _, u := range users {
+		change, err := u.Extension(e.period)
+		if err != nil {
+			return err
+		}
+		made, err := a.Apply(u, change, e.key)
+		if err != nil {
+			return err
+		}
+		if !made {
+			repeats++
+		}
+	}
+	if repeats > 0 {
+		fmt.Fprintf(cmd.ErrOrStderr(), "%d account(s) have an extension with this key already, and get no more time.\n", repeats)
+	}
+	return nil
+}
+
+func (e *extension) applyWithNoKey(cmd *cobra.Command, a *authority.Authority, users []authority.User) error {
+	extended, err := a.ExtendOnce(&e.attempts, e.period, users)
 	const finishes = "An earlier command made this extension and did not finish. This one finishes it, and"
 	switch {
 	case err != nil || extended == len(users):
 	case extended == 0:
-		fmt.Fprintln(cmd.ErrOrStderr(), finishes, "adds no more time.")
+		fmt.Fprintln(cmd.ErrOrStderr(), finishes, "adds no more time. If this is another payment, run it again with a --key of its own.")
 	default:
 		fmt.Fprintf(cmd.ErrOrStderr(), "%s adds time only to the %d account(s) whose expiry has been set since.\n", finishes, extended)
 	}
 	return err
 }
 
-// extend adds a period to each account's expiry.
-func extend(a *authority.Authority, users []authority.User, period string) error {
-	if _, err := time.Parse(time.DateOnly, period[:min(len(period), len(time.DateOnly))]); err == nil || period == "" {
+func (e *extension) check(users []authority.User) error {
+	if _, err := time.Parse(time.DateOnly, e.period[:min(len(e.period), len(time.DateOnly))]); err == nil || e.period == "" {
 		return errors.New("--extend takes a period, such as 30d or 3mo")
 	}
 	seen := map[fleet.AccountID]bool{}
@@ -66,17 +98,6 @@ func extend(a *authority.Authority, users []authority.User, period string) error
 			return fmt.Errorf("the account %q is named twice: name it once, and give a second extension a command of its own", u.Name)
 		}
 		seen[u.ID] = true
-		from, err := u.ExtendsFrom(time.Now())
-		if err != nil {
-			return err
-		}
-		expiry, err := authority.ParseExpiry(period, from)
-		if err == nil {
-			err = a.Extend(u, from, expiry)
-		}
-		if err != nil {
-			return err
-		}
 	}
 	return nil
 }

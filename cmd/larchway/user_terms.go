@@ -77,15 +77,25 @@ that are not given stay as they are. An empty value, as in --quota '', lifts a l
 Live sessions follow at once, except that a new rate holds from the next session.
 A client whose account had run out comes back by itself within about a minute.`,
 		Example: `  larchway user set mynet --name ada --expires 90d --quota 50GB
-  larchway user set mynet --name bob --extend 30d
+  larchway user set mynet --name bob --extend 30d --key payment-1234
   larchway user set mynet --names-file trusted.txt --pool staff`,
 	}
 	c, terms := onAccounts(cmd), termsFlags(cmd)
-	period := cmd.Flags().String("extend", "", "add a `period` such as 30d to the present expiry, or to now if that has passed")
+	var e extension
+	cmd.Flags().StringVar(&e.period, "extend", "", "add a `period` such as 30d to the present expiry, or to now if that has passed")
+	cmd.Flags().StringVar(&e.key, "key", "", "a `name` for this extension, such as the payment's id; a repeat with the same adds nothing")
 	cmd.MarkFlagsOneRequired(append(termNames, "extend")...)
 	cmd.MarkFlagsMutuallyExclusive("expires", "extend")
-	at := new(authority.Attempts)
-	return attempting(at, c.changing(askNothing, func(a *authority.Authority, users []authority.User) error {
+	level := false
+	note := func(_ *cobra.Command, c contact) error {
+		level = c.answered && c.quorum && !c.untold
+		return nil
+	}
+	return attempting(&e.attempts, c.changing(note, func(a *authority.Authority, users []authority.User) error {
+		if cmd.Flags().Changed("key") && (e.key == "" || !cmd.Flags().Changed("extend")) {
+			return errors.New("--key goes with --extend, and must not be empty")
+		}
+		a.Level = level
 		edit, err := terms()
 		if err == nil {
 			err = a.Amend(users, edit)
@@ -94,7 +104,7 @@ A client whose account had run out comes back by itself within about a minute.`,
 			err = api.DropHold(&a.Registrar, users[i])
 		}
 		if err == nil && cmd.Flags().Changed("extend") {
-			err = extendOnce(cmd, a, at, users, *period)
+			err = e.apply(cmd, a, users)
 		}
 		return err
 	}))

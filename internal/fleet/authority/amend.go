@@ -16,11 +16,6 @@ import (
 // Amend changes the terms of accounts, whose links stay valid. If any change is bad, none is made.
 // A term that edit sets counts as changed even if it had that value, since another copy of the folder may have given it another.
 func (a *Registrar) Amend(users []User, edit func(*fleet.Account)) error {
-	return a.amend(users, edit, entry.Cells.Setting)
-}
-
-// amend writes what complete makes of each row's changed cells.
-func (a *Registrar) amend(users []User, edit func(*fleet.Account), complete func(row entry.Cells, changed []entry.Cell) []entry.Cell) error {
 	given, checked, began := termsGivenBy(edit), map[string]bool{}, stampAfter(nil, 0)
 	return a.update(func(tx *logdb.Tx) error {
 		changes := make([]entry.Row, len(users))
@@ -45,12 +40,9 @@ func (a *Registrar) amend(users []User, edit func(*fleet.Account), complete func
 					cells = append(cells, entry.Cell{Field: f, Stamp: stampAfter(row, f), Value: value})
 				}
 			}
-			changes[i] = entry.Row{Key: uint64(u.ID), Cells: entry.NewCells(complete(row, cells)...)}
+			changes[i] = entry.Row{Key: uint64(u.ID), Cells: entry.NewCells(row.Setting(cells)...)}
 		}
-		if a.untold == 0 {
-			a.untold = began
-			tx.SetNote(untoldNote, binary.AppendUvarint(nil, began))
-		}
+		a.noteUntold(tx, began)
 		a.write(tx, entry.Accounts, changes)
 		return nil
 	})
@@ -58,6 +50,13 @@ func (a *Registrar) amend(users []User, edit func(*fleet.Account), complete func
 
 // untoldNote has the stamp from which changes of terms may not have reached any exit.
 const untoldNote = "untold since"
+
+func (a *Registrar) noteUntold(tx *logdb.Tx, stamp uint64) {
+	if a.untold == 0 {
+		a.untold = stamp
+		tx.SetNote(untoldNote, binary.AppendUvarint(nil, stamp))
+	}
+}
 
 // Untold reports whether some change of terms may not have reached any exit.
 func (a *Registrar) Untold() bool { return a.untold != 0 }

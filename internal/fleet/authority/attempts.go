@@ -74,39 +74,60 @@ func (a *Authority) Once(at *Attempts, purpose string, change func() error) (isR
 	return isRepeat, err
 }
 
-// ExtendOnce is Once for an extension of some accounts. A repeat extends again those
-// whose expiry has been set outright since, which undid their part. It returns how many it has extended.
-func (a *Authority) ExtendOnce(at *Attempts, period string, users []User, extend func([]User) error) (extended int, _ error) {
-	var ids, former []string
-	var lastSet uint64
+// ExtendOnce adds a period to some accounts for a command that was given no key. Its attempt's name is the key, so the repeat of one that
+// failed has the same. A repeat extends again the accounts whose expiry has been set since. It returns how many it has extended.
+func (a *Authority) ExtendOnce(at *Attempts, period string, users []User) (extended int, _ error) {
+	var ids []string
 	for _, u := range users {
-		ids, former, lastSet = append(ids, fmt.Sprint(u.ID)), append(former, fmt.Sprint(u.ID, u.ExpirySet)), max(lastSet, u.ExpirySet)
+		ids = append(ids, fmt.Sprint(u.ID))
 	}
 	slices.Sort(ids)
-	slices.Sort(former)
 	err := a.Batch(func() error {
-		if isRepeat, err := a.takeOverOne(at, fmt.Sprint("extend ", period, former)); err != nil || isRepeat { // as an earlier release named it
-			return err
-		}
-		isRepeat, err := a.Once(at, fmt.Sprint("extend ", period, ids), func() error { return extend(users) })
+		isRepeat, err := a.Once(at, fmt.Sprint("extend ", period, ids), func() error { return nil })
 		if err != nil {
 			return err
 		}
-		name, noted := filepath.Base(at.locks[len(at.locks)-1].Path()), notedAttempts(a.batch)
-		if isRepeat {
-			stands := func(u User) bool {
-				return !a.batch.Row(entry.Accounts, uint64(u.ID)).ExtensionUndone(noted[name])
+		key := filepath.Base(at.locks[len(at.locks)-1].Path())
+		made := notedAttempts(a.batch)[key]
+		var lastSet uint64
+		for _, u := range users {
+			change, err := u.Extension(period)
+			if err != nil {
+				return err
 			}
-			if users = slices.DeleteFunc(slices.Clone(users), stands); len(users) == 0 {
-				return nil
+			lastSet = max(lastSet, a.batch.Row(entry.Accounts, uint64(u.ID)).SetAt(entry.Expires))
+			if isRepeat && a.reaffirm(u, change, key, made) {
+				continue
 			}
-			err = extend(users)
+			if err := a.add(a.batch, u, change, key); err != nil {
+				return err
+			}
+			extended++
 		}
-		extended = len(users)
-		a.noteAttempt(name, lastSet) // which a clock that is ahead may have stamped
-		return err
+		if extended > 0 {
+			a.noteAttempt(key, lastSet) // which a clock that is ahead may have stamped
+		}
+		return nil
 	})
 	return extended, err
+}
+
+// reaffirm reports whether an extension that was made by some stamp still counts. The folder may have
+// missed a setting of the expiry since, so it stamps the extension anew, which puts it after that too.
+func (a *Authority) reaffirm(u User, change Change, key string, made uint64) bool {
+	row := a.batch.Row(entry.Accounts, uint64(u.ID))
+	past, found := row.Addition(a.addition(entry.Expires, change, key))
+	if !found {
+		return !row.Overruled(made)
+	}
+	if past.Stamp < row.SetAt(entry.Expires) {
+		return false
+	}
+	recent := time.Since(time.Unix(int64(past.At), 0)) < attemptLife // an older one may have been folded elsewhere, and would count again
+	if recent && row.Counts(past) {
+		a.writeAddition(a.batch, u, past, uint64(max(u.Expires.Unix(), 0)))
+	}
+	return true
 }
 
 func (a *Authority) takeOverOne(at *Attempts, purpose string) (found bool, _ error) {

@@ -2,11 +2,8 @@ package authority
 
 import (
 	"errors"
-	"fmt"
-	"time"
 
 	"larchway.example/larchway/internal/fleet"
-	"larchway.example/larchway/internal/fleet/entry"
 )
 
 // Enrol is AddUser for a caller that has found the name to be free, in the same transaction, and makes the invite later.
@@ -39,35 +36,4 @@ func (a *Registrar) CheckServed(u User) error { return a.checkServed(a.rosterOf(
 func (a *Registrar) ReplaceLink(u User) error {
 	link := fleet.NewLink(a.Secret("links"), u.ID)
 	return a.Amend([]User{u}, func(terms *fleet.Account) { terms.Link = link })
-}
-
-// ExtendsFrom returns the time to which an extension is added: the expiry, or now if that has passed.
-func (u User) ExtendsFrom(now time.Time) (time.Time, error) {
-	if u.Expires.IsZero() {
-		return now, fmt.Errorf("the account %q has no expiry to extend", u.Name)
-	} else if u.Expired(now) {
-		return now, nil
-	}
-	return u.Expires, nil
-}
-
-// Extend gives an account a later expiry, where from is what ExtendsFrom has returned.
-func (a *Registrar) Extend(u User, from, to time.Time) error {
-	by := entry.ByCommands
-	if a.inService {
-		by = entry.ByService
-	}
-	return a.amend([]User{u}, func(terms *fleet.Account) { terms.Expires = to }, func(row entry.Cells, changed []entry.Cell) []entry.Cell {
-		return row.Extension(by, changed[0], uint64(max(to.Unix()-from.Unix(), 0)))
-	})
-}
-
-// TopUp raises an account's quota to so many megabytes.
-func (a *Registrar) TopUp(u User, quotaMB uint32) error {
-	if quotaMB == u.QuotaMB {
-		return nil
-	}
-	return a.amend([]User{u}, func(terms *fleet.Account) { terms.QuotaMB = quotaMB }, func(row entry.Cells, changed []entry.Cell) []entry.Cell {
-		return row.Increase(changed[0], uint64(quotaMB-u.QuotaMB))
-	})
 }

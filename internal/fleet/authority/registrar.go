@@ -18,6 +18,8 @@ type Registrar struct {
 	HasCells bool
 	// HeardService says that the log has just been given all that an accounts service has confirmed.
 	HeardService bool
+	// Level says that the log has just been given all that other writers have confirmed, and the exits all of its own changes.
+	Level bool
 
 	secrets
 	signer fleet.Signer // the root key, or nil

@@ -19,8 +19,8 @@ type User struct {
 	Name string
 	fleet.Account
 	Revoked bool
-	// ExpirySet changes whenever the expiry is set outright.
-	ExpirySet uint64
+	// ToppedUp is the quota to the byte, if it has been added to since it was set.
+	ToppedUp uint64
 
 	issued   uint64 // orders users by age
 	amended  uint64 // the stamp of the latest change to its terms, or zero
@@ -39,7 +39,7 @@ func byAge(a, b User) int { return cmp.Or(cmp.Compare(a.issued, b.issued), cmp.C
 func (a *Registrar) user(id fleet.AccountID, row entry.Cells) User {
 	name, _ := row.Get(entry.Name)
 	u := User{Name: a.sealer.openName(id, name.Value), Account: row.Apply(fleet.Account{ID: id}, 0), Revoked: row.Has(entry.Revoked), issued: name.Stamp}
-	u.ExpirySet = row.ExpirySet()
+	u.ToppedUp = row.ToppedUp()
 	if stamp := row.Amended(); stamp > entry.Issued {
 		u.amended = stamp
 	}

@@ -2,7 +2,6 @@ package entry
 
 import (
 	"encoding/binary"
-	"math"
 	"time"
 
 	"larchway.example/larchway/internal/fleet"
@@ -20,7 +19,16 @@ const (
 	Reset // its time (4) and bytes (8)
 	Suspended
 	Devices
-	Link // and the next two are the Extenders', and five more the traces
+	Link
+	commandsTally // see tallies.go for the tallies, the increases and overruled
+	serviceTally
+	expirySetting // see settingOf
+	expiryIncrease
+	quotaSetting
+	quotaIncrease
+	overruled
+	expiryCarry // see carry.go, and addition.go for the fields from firstAddition on
+	quotaCarry
 
 	Name     = FirstSealed     // its stamp orders accounts by age
 	Details  = FirstSealed + 1 // what the accounts service keeps for its callers
@@ -45,6 +53,9 @@ const Issued = 1
 // StampAt returns the stamp of a change to an account at a time in Unix nanoseconds. It counts
 // units of 66 µs, which is finer than two commands can follow each other, and saves two bytes.
 func StampAt(nanoseconds uint64) uint64 { return nanoseconds / fleet.RevisionStep }
+
+// secondsAt returns a stamp's time in Unix seconds.
+func secondsAt(stamp uint64) uint64 { return stamp * fleet.RevisionStep / uint64(time.Second) }
 
 // Term returns one of an account's terms as a cell's value.
 func Term(a fleet.Account, f Field) []byte {
@@ -75,11 +86,7 @@ func Term(a fleet.Account, f Field) []byte {
 			return a.Link[:]
 		}
 	}
-	value := binary.BigEndian.AppendUint64(nil, n)
-	for len(value) > 0 && value[0] == 0 {
-		value = value[1:]
-	}
-	return value
+	return bigEndian(n)
 }
 
 func bit(set bool) uint64 {
@@ -100,15 +107,16 @@ func (s Cells) Apply(a fleet.Account, since uint64) fleet.Account {
 		case Pool:
 			a.Pool = string(c.Value)
 		case Expires:
-			if a.Expires, n = (time.Time{}), s.mended(c); n != 0 {
-				a.Expires = time.Unix(int64(min(n, math.MaxUint32)), 0).UTC()
+			a.Expires = time.Time{}
+			if seconds := inUnits(Expires, s.limit(c)); seconds != 0 {
+				a.Expires = time.Unix(int64(seconds), 0).UTC()
 			}
 		case Rate:
 			a.RateKbit = uint32(n)
 		case Sessions:
 			a.MaxSessions = uint16(n)
 		case Quota:
-			a.QuotaMB = uint32(min(s.mended(c), math.MaxUint32))
+			a.QuotaMB = uint32(inUnits(Quota, s.limit(c)))
 		case QuotaIsTotal:
 			a.QuotaIsTotal = n != 0
 		case Suspended:

@@ -15,6 +15,9 @@ type Field uint64
 // Nodes keep only the stamps of such cells in memory.
 const FirstSealed Field = 64
 
+// isSealed is false for additions, which exits must read.
+func (f Field) isSealed() bool { return FirstSealed <= f && f < firstAddition }
+
 // A Cell is one value, and when it was set. Of two cells of one field, the one with the later stamp holds.
 type Cell struct {
 	Field Field
@@ -23,7 +26,7 @@ type Cell struct {
 }
 
 func (c Cell) compare(o Cell) int {
-	if c.Stamp != o.Stamp || c.Field >= FirstSealed {
+	if c.Stamp != o.Stamp || c.Field.isSealed() {
 		return cmp.Compare(c.Stamp, o.Stamp)
 	}
 	return bytes.Compare(c.Value, o.Value)
@@ -91,7 +94,8 @@ func (s Cells) Get(f Field) (Cell, bool) {
 	return Cell{}, false
 }
 
-// Merge returns the later cell of each field. The result does not depend on the order or the number of merges.
+// Merge returns the later cell of each field, but for additions that have been folded.
+// The result does not depend on the order or the number of merges.
 func (s Cells) Merge(other Cells) Cells {
 	if len(s) == 0 {
 		return other
@@ -104,7 +108,7 @@ func (s Cells) Merge(other Cells) Cells {
 		b, restB, okB := other.cut()
 		switch {
 		case !okA || !okB:
-			return append(append(out, s...), other...)
+			return append(append(out, s...), other...).withoutFolded()
 		case a.Field < b.Field:
 			out, s = out.add(a), restA
 		case a.Field > b.Field:
@@ -124,7 +128,8 @@ func (s Cells) Covers(other Cells) bool {
 		for ok && a.Field < b.Field {
 			a, rest, ok = rest.cut()
 		}
-		if !ok || a.Field != b.Field || a.compare(b) < 0 {
+		has := ok && a.Field == b.Field && a.compare(b) >= 0
+		if !has && !s.hasFolded(b) {
 			return false
 		}
 	}
@@ -134,7 +139,7 @@ func (s Cells) Covers(other Cells) bool {
 // AppendUnsealed appends the cells to dst, with no values in the sealed ones.
 func (s Cells) AppendUnsealed(dst Cells) Cells {
 	for c := range s.All() {
-		if c.Field >= FirstSealed {
+		if c.Field.isSealed() {
 			c.Value = nil
 		}
 		dst = dst.add(c)

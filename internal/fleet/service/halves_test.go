@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"log/slog"
 	"net"
@@ -16,7 +17,9 @@ import (
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/fleet/directory"
+	"larchway.example/larchway/internal/fleet/entry"
 	"larchway.example/larchway/internal/fleet/gossip"
+	"larchway.example/larchway/internal/fleet/logdb"
 	"larchway.example/larchway/internal/fleet/nodefile"
 	addresses "larchway.example/larchway/internal/lab/lease"
 )
@@ -116,7 +119,8 @@ func extendAda(ctx context.Context, s *Service) (added int64, _ error) {
 		}
 		ada := holders[0]
 		added = ada.Expires.Unix() + 1 - firstExpiry.Unix()
-		return w.Extend(ada, ada.Expires, ada.Expires.Add(time.Second))
+		_, err = w.Apply(ada, authority.Change{Seconds: 1}, rand.Text())
+		return err
 	})
 	return added, err
 }
@@ -146,10 +150,21 @@ func TestTwoDatabasesThatEachReachHalfOfTheExitsLoseNoExtension(t *testing.T) {
 
 func TestTwoDatabasesLoseNoExtensionThoughTheirHalvesCannotMeet(t *testing.T) {
 	testkit.Slow(t)
-	testkit.KnownIssue(t, "both extensions led to", "each half of an even number of exits takes the other for dead")
 	services := splitServices(t, false)
-	first := testkit.Must(extendAda(t.Context(), services[0]))
-	if second, err := extendAda(t.Context(), services[1]); err == nil && second == first {
-		t.Errorf("both extensions led to %d s", first)
+	for _, s := range services {
+		testkit.Must(extendAda(t.Context(), s))
+	}
+	for i, s := range services { // as when the halves meet again
+		var entries []*entry.Entry
+		testkit.Check(t, services[1-i].db.View(func(tx *logdb.Tx) error {
+			for _, id := range tx.IDsOf(entry.Accounts) {
+				entries = append(entries, testkit.Must(entry.Parse(tx.Signed(id))))
+			}
+			return nil
+		}))
+		testkit.Must(s.db.Add(entries))
+		if added := testkit.Must(s.registrar.Holders("ada"))[0].Expires.Sub(firstExpiry); added != 2*time.Second {
+			t.Errorf("two extensions by a second added %s", added)
+		}
 	}
 }

@@ -3,13 +3,13 @@ package api
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"time"
 
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/fleet/directory"
-	"larchway.example/larchway/internal/fleet/entry"
 	"larchway.example/larchway/internal/fleet/service"
 )
 
@@ -76,13 +76,13 @@ func (s *server) describeWhole(c *call, r *authority.Registrar, u authority.User
 	return out
 }
 
-// alter is answer for a call that changes something, in one step or more.
-func (s *server) alter(c *call, steps ...action) (*User, error) {
+// alter is answer for a call that changes something.
+func (s *server) alter(c *call, act action) (*User, error) {
 	c.isChange = true
 	return s.answer(c, func(w *service.Work) (u authority.User, _ error) {
 		holders, err := w.Holders(c.username)
-		for i := 0; i < len(steps) && err == nil; i++ {
-			u, err = steps[i](w.Registrar, holders)
+		if err == nil {
+			u, err = act(w.Registrar, holders)
 		}
 		if err != nil {
 			return u, err
@@ -153,7 +153,7 @@ func (s *server) reset(c *call) (any, error) {
 	} else if err := before.CheckTotal(sums[before.ID].Total); err != nil && s.service.MissesAnExit() {
 		return nil, errors.Join(service.ErrUnavailable, err)
 	}
-	return s.alter(c, c.seldom(resets, onHolder(func(r *authority.Registrar, u authority.User) error {
+	return s.alter(c, c.once(resets, onHolder(func(r *authority.Registrar, u authority.User) error {
 		if u.ID != before.ID {
 			return errNotFound // it was deleted meanwhile, and its name given again
 		}
@@ -162,7 +162,7 @@ func (s *server) reset(c *call) (any, error) {
 }
 
 func (s *server) replaceLink(c *call) (any, error) {
-	return s.alter(c, c.seldom(newLinks, onHolder((*authority.Registrar).ReplaceLink)))
+	return s.alter(c, c.once(newLinks, onHolder((*authority.Registrar).ReplaceLink)))
 }
 
 func (s *server) extend(c *call) (any, error) {
@@ -172,25 +172,13 @@ func (s *server) extend(c *call) (any, error) {
 	} else if c.Header.Get(keyHeader) == "" {
 		return nil, errors.New("this call needs an " + keyHeader + " header, such as the payment's id, so that a repeat adds nothing")
 	}
-	var steps []action
-	step := func(kind entry.Field, add func(*authority.Registrar, authority.User) error) {
-		steps = append(steps, c.once(kind, onHolder(func(r *authority.Registrar, u authority.User) error {
-			if err := in.check(r, u); err != nil { // so that neither half is made if the other is bad
-				return err
-			}
-			return add(r, u)
-		})))
+	kind := addedTime
+	if in.Seconds == 0 {
+		kind = addedData
 	}
-	if in.Seconds > 0 && in.Bytes > 0 {
-		steps = append(steps, c.trial(addedData))
-	}
-	if in.Seconds > 0 {
-		step(addedTime, in.addTime)
-	}
-	if in.Bytes > 0 {
-		step(addedData, in.addData)
-	}
-	return s.alter(c, steps...)
+	return s.alter(c, c.once(kind, onHolder(func(r *authority.Registrar, u authority.User) error {
+		return in.apply(r, u, c.admin+"\x00"+c.Header.Get(keyHeader))
+	})))
 }
 
 type extension struct {
@@ -198,30 +186,15 @@ type extension struct {
 	Bytes   amount `json:"bytes"`
 }
 
-// check is for the bytes, which are added second.
-func (e extension) check(r *authority.Registrar, u authority.User) error {
-	if e.Bytes > 0 && u.QuotaMB == 0 {
+func (e extension) apply(r *authority.Registrar, u authority.User, key string) error {
+	limit := detailsOf(r, u).limit(u)
+	if e.Bytes > 0 && limit == 0 {
 		return errors.New("the account has no data_limit to add to")
 	}
-	return e.topUp(r, u).check()
-}
-
-func (e extension) topUp(r *authority.Registrar, u authority.User) *change {
-	return &change{DataLimit: new(amount(detailsOf(r, u).limit(u.Account)) + e.Bytes)}
-}
-
-func (e extension) addData(r *authority.Registrar, u authority.User) error {
-	sum := e.topUp(r, u)
-	if err := r.TopUp(u, uint32(megabytes(uint64(*sum.DataLimit)))); err != nil {
+	sum := change{DataLimit: new(amount(limit) + e.Bytes)}
+	if err := sum.check(); err != nil {
 		return err
 	}
-	return sum.applyDetails(r, u)
-}
-
-func (e extension) addTime(r *authority.Registrar, u authority.User) error {
-	from, err := u.ExtendsFrom(time.Now())
-	if err != nil {
-		return err
-	}
-	return r.Extend(u, from, time.Unix(from.Unix()+int64(e.Seconds), 0).UTC())
+	_, err := r.Apply(u, authority.Change{Seconds: uint64(e.Seconds), Bytes: uint64(e.Bytes), Text: fmt.Sprint(e.Seconds, e.Bytes), Quota: limit}, key)
+	return err
 }

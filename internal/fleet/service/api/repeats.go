@@ -22,8 +22,6 @@ const (
 	// A key is remembered for keyLife at least. An account takes maxKeys of one kind in that time.
 	keyLife = 24 * time.Hour
 	maxKeys = 256
-	// Marzban's bots send no key. A reset or a new link that one asks for again within keylessLife is taken for a repeat.
-	keylessLife = time.Minute
 )
 
 // Each kind of change has its notes in a field of its own. A change that was never confirmed can be lost with the database, and come back
@@ -61,23 +59,6 @@ func (c *call) once(kind entry.Field, act action) action {
 	return c.asPast(key).guard(kind, act)
 }
 
-// seldom is once for a call whose repeat would do harm even if it has no key.
-func (c *call) seldom(kind entry.Field, act action) action {
-	if c.Header.Get(keyHeader) != "" {
-		return c.once(kind, act)
-	}
-	next := c.asPast("")
-	return onHolder(func(r *authority.Registrar, u authority.User) error {
-		past := pastRequests(r, u, kind)
-		if slices.ContainsFunc(past, func(p pastRequest) bool { return p.Key == next.Key && p.age() < keylessLife }) {
-			return nil
-		} else if _, err := act(r, []authority.User{u}); err != nil {
-			return err
-		}
-		return next.noteAfter(slices.DeleteFunc(past, func(p pastRequest) bool { return p.Key == next.Key }), r, u, kind)
-	})
-}
-
 func (c *call) asPast(key string) pastRequest {
 	hash, digest := sha256.Sum256([]byte(c.admin+"\x00"+key)), sha256.Sum256(append([]byte(c.Pattern+"\x00"), c.body...))
 	return pastRequest{[8]byte(hash[:]), [4]byte(digest[:]), uint32(time.Now().Unix())}
@@ -88,22 +69,6 @@ func (next pastRequest) age() time.Duration { return time.Since(time.Unix(int64(
 func (next pastRequest) noteAfter(past []pastRequest, r *authority.Registrar, u authority.User, kind entry.Field) error {
 	stored, _ := binary.Append(nil, binary.BigEndian, append(past, next)) // its size is fixed
 	return r.Attach(u.ID, kind, stored)
-}
-
-var errTrial = errors.New("only a trial")
-
-// trial returns an action that writes nothing, and fails if once would refuse the call.
-func (c *call) trial(kind entry.Field) action {
-	guarded := c.once(kind, func(*authority.Registrar, []authority.User) (authority.User, error) {
-		return authority.User{}, errTrial
-	})
-	return func(r *authority.Registrar, holders []authority.User) (authority.User, error) {
-		u, err := guarded(r, holders)
-		if errors.Is(err, errTrial) {
-			return u, nil
-		}
-		return u, err
-	}
 }
 
 func (next pastRequest) guard(kind entry.Field, act action) action {

@@ -77,11 +77,14 @@ func detailsOf(r *authority.Registrar, u authority.User) (d details) {
 func megabytes(bytes uint64) uint64 { return bytes/1e6 + min(bytes%1e6, 1) }
 
 // limit is the quota in bytes. A command may have changed it since it was given here.
-func (d details) limit(a fleet.Account) uint64 {
-	if megabytes(d.Limit) == uint64(a.QuotaMB) {
+func (d details) limit(u authority.User) uint64 {
+	if u.ToppedUp > 0 {
+		return u.ToppedUp
+	}
+	if megabytes(d.Limit) == uint64(u.QuotaMB) {
 		return d.Limit
 	}
-	return a.Quota()
+	return u.Quota()
 }
 
 func orNull(n uint64) *uint64 {
@@ -96,7 +99,7 @@ func Describe(r *authority.Registrar, u authority.User) *User {
 	d := detailsOf(r, u)
 	out := &User{
 		Username: u.Name, ID: u.ID.String(), Status: statusOfTerms(u, d), Strategy: monthly, Pool: u.Pool, Note: d.Note,
-		Expire: orNull(uint64(max(u.Expires.Unix(), 0))), DataLimit: orNull(d.limit(u.Account)), Devices: orNull(uint64(u.Devices)),
+		Expire: orNull(uint64(max(u.Expires.Unix(), 0))), DataLimit: orNull(d.limit(u)), Devices: orNull(uint64(u.Devices)),
 		RateKbit: orNull(uint64(u.RateKbit)), CreatedAt: u.Created().Truncate(time.Second), Links: []string{}, account: u.Account,
 	}
 	if u.QuotaIsTotal {

@@ -66,10 +66,13 @@ func TestTheAPIOnTheOperatorsFolder(t *testing.T) {
 	if got := try("payment", "POST", "/extend", both); got.Code != 422 || *r.ok("GET /api/user/ada", nil).Expire != 4e9+60 {
 		t.Errorf("a renewal under a used key got %d, or added its time", got.Code)
 	}
-	if first := try("", "POST", "/revoke_sub", nil).SubscriptionURL; first == ada.SubscriptionURL || try("", "POST", "/revoke_sub", nil).SubscriptionURL != first {
-		t.Error("with no key, a link was not replaced just once")
-	} else if try("another leak", "POST", "/revoke_sub", nil).SubscriptionURL == first {
-		t.Error("a request with a new key was taken for a repeat")
+	links := map[string]bool{ada.SubscriptionURL: true}
+	for _, key := range []string{"", "", "another leak"} {
+		link := try(key, "POST", "/revoke_sub", nil).SubscriptionURL
+		if link == "" || links[link] {
+			t.Errorf("a request with the key %q did not replace the link", key)
+		}
+		links[link] = true
 	}
 	if got := r.ok("PUT /api/user/ada", shop.Fields{"data_limit": 0.1 * (1 << 30), "expire": 4e9 + 0.5}); *got.DataLimit != 1<<30/10 || *got.Expire != 4e9 {
 		t.Errorf("after amounts with fractions: %+v", got)

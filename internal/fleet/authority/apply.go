@@ -1,0 +1,135 @@
+package authority
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/entry"
+	"larchway.example/larchway/internal/fleet/logdb"
+)
+
+// A Change adds time, data or both to an account. Unlike a setting of its terms, it must not be made twice.
+type Change struct {
+	Seconds, Bytes uint64
+	// Text is the change as its caller put it, such as "3mo". A repeat has the same.
+	Text string
+	// Quota is the present one in bytes, if that was set more finely than in megabytes.
+	Quota uint64
+}
+
+// ErrKeyReused is the result of a change whose key an account has for another.
+var ErrKeyReused = errors.New("this key was used for another change")
+
+// Apply makes a change, unless the account has it under the key already. It is stored under that key, so it
+// counts once even if writers that do not know of each other make it. A key is remembered for a day at least.
+func (a *Registrar) Apply(u User, change Change, key string) (made bool, err error) {
+	err = a.update(func(tx *logdb.Tx) error {
+		row := tx.Row(entry.Accounts, uint64(u.ID))
+		for _, term := range []entry.Field{entry.Expires, entry.Quota} {
+			next := a.addition(term, change, key)
+			if past, found := row.Addition(next); found && past.Check != next.Check {
+				return fmt.Errorf("the account %q: %w", u.Name, ErrKeyReused)
+			} else if found {
+				return nil
+			}
+		}
+		made = true
+		return a.add(tx, u, change, key)
+	})
+	return made && err == nil, err
+}
+
+// add makes a change, in place of any with its key.
+func (a *Registrar) add(tx *logdb.Tx, u User, change Change, key string) error {
+	row := tx.Row(entry.Accounts, uint64(u.ID))
+	u = a.user(u.ID, row)
+	if err := change.check(u); err != nil {
+		return err
+	}
+	if change.Seconds > 0 {
+		a.writeAddition(tx, u, a.addition(entry.Expires, change, key), uint64(u.Expires.Unix()))
+	}
+	if change.Bytes > 0 {
+		a.writeAddition(tx, u, a.addition(entry.Quota, change, key), change.quotaOf(u))
+	}
+	return nil
+}
+
+func (a *Registrar) writeAddition(tx *logdb.Tx, u User, addition entry.Addition, present uint64) {
+	row := tx.Row(entry.Accounts, uint64(u.ID))
+	a.noteUntold(tx, stampAfter(nil, 0))
+	addition.Stamp = stampAfter(row, addition.Term)
+	a.write(tx, entry.Accounts, []entry.Row{{Key: uint64(u.ID), Cells: row.Add(addition, present, a.inService || a.Level)}})
+}
+
+func (a *Registrar) addition(term entry.Field, change Change, key string) entry.Addition {
+	addition := entry.Addition{
+		Term: term, By: entry.Commands, Key: a.hash(key), Amount: change.Seconds,
+		At: uint64(time.Now().Unix()), Check: a.hash(change.Text) >> 43, // three bytes as a uvarint
+	}
+	if term == entry.Quota {
+		addition.Amount = change.Bytes
+	}
+	if a.inService {
+		addition.By = entry.Service
+	}
+	return addition
+}
+
+// hash keeps a caller's key, which may be a payment's id, from the nodes.
+func (a *Registrar) hash(text string) uint64 {
+	sum := fleet.DeriveKey(a.Secret("links"), "change "+text)
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+// quotaOf returns an account's quota in bytes.
+func (c Change) quotaOf(u User) uint64 {
+	if u.ToppedUp > 0 {
+		return u.ToppedUp
+	}
+	if c.Quota > 0 {
+		return c.Quota
+	}
+	return u.Quota()
+}
+
+func (c Change) check(u User) error {
+	if u.Revoked {
+		return errRevoked(u.Name)
+	}
+	if c.Bytes > 0 && u.QuotaMB == 0 {
+		return fmt.Errorf("the account %q has no quota to add to", u.Name)
+	}
+	if c.Seconds == 0 {
+		return nil
+	}
+	from, err := u.ExtendsFrom(time.Now())
+	if err != nil {
+		return err
+	}
+	u.Expires = time.Unix(from.Unix()+int64(c.Seconds), 0)
+	return u.Validate()
+}
+
+// ExtendsFrom returns the time to which an extension is added: the expiry, or now if that has passed.
+func (u User) ExtendsFrom(now time.Time) (time.Time, error) {
+	if u.Expires.IsZero() {
+		return now, fmt.Errorf("the account %q has no expiry to extend", u.Name)
+	} else if u.Expired(now) {
+		return now, nil
+	}
+	return u.Expires, nil
+}
+
+// Extension returns the change that adds a period, such as "30d" or "3mo", to an account's expiry.
+func (u User) Extension(period string) (Change, error) {
+	from, _ := u.ExtendsFrom(time.Now()) // Apply refuses an account with no expiry, unless this is a repeat
+	to, err := ParseExpiry(period, from)
+	if err == nil && to.Unix() == from.Unix() {
+		err = fmt.Errorf("period %q: it is less than a second", period)
+	}
+	return Change{Seconds: uint64(to.Unix() - from.Unix()), Text: period}, err
+}
