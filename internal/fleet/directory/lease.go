@@ -6,6 +6,8 @@ import (
 	"maps"
 	"sync"
 	"time"
+
+	"larchway.example/larchway/internal/fleet/entry"
 )
 
 // Two databases can take writes at once, as when a former primary comes back. Each would then overwrite what the other had
@@ -34,6 +36,8 @@ type LeaseReply struct {
 	Refused bool `json:"refused,omitempty"`
 	// Mark changes whenever the exit has confirmed a change to any other writer.
 	Mark uint64 `json:"mark"`
+	// Head is the newest entry that the exit has. The fourth release does not say.
+	Head entry.ID `json:"head,omitzero"`
 	// Rival is how long ago another writer asked for a lease, if any has.
 	Rival *time.Duration `json:"rival,omitempty"`
 }
@@ -49,6 +53,7 @@ func (c *Client) Lease(ctx context.Context, in LeaseRequest) (LeaseReply, error)
 
 func (s *Server) lease(caller member, in *LeaseRequest) (reply LeaseReply, err error) {
 	reply = s.leases.take(time.Now(), in)
+	reply.Head = s.ledger.Head()
 	reply.Mark, err = s.writers.markFor(caller, &in.Writer) // second, so that it covers the last holder's batch
 	return reply, err
 }

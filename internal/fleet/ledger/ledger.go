@@ -257,6 +257,13 @@ func (l *Ledger) Accounts() iter.Seq2[fleet.Account, bool] {
 	}
 }
 
+// Head returns the id of the newest entry.
+func (l *Ledger) Head() entry.ID {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.head.ID
+}
+
 // A Summary is how a copy of the log stands.
 type Summary struct {
 	Sum  entry.ID `json:"sum"`  // of the live entries

@@ -43,7 +43,7 @@ const options = "_txlock=immediate&_pragma=busy_timeout(600000)&_pragma=page_siz
 // A DB names a log. Any number of goroutines and processes may use it.
 type DB struct {
 	Path string // of the file, or what to call a Remote database
-	Pool Pool   // with none, the file is open only during a transaction
+	Pool Pool   // set by UsePool; with none, the file is open only during a transaction
 	// Remote says that the Pool's server may fall silent, and that its driver keeps statements prepared.
 	Remote bool
 
@@ -53,7 +53,8 @@ type DB struct {
 	// NameOf returns the text under which to index an account, given the value of its entry.Name.
 	NameOf func(id fleet.AccountID, sealed []byte) string
 
-	life string // the only one that transactions accept, if set
+	witness *witness // nil with no Pool
+	life    string   // the only one that transactions accept, if set
 }
 
 // ErrNewLife is the result of a transaction that During forbids.
@@ -129,7 +130,7 @@ func (db *DB) run(readOnly bool, f func(*Tx) error) (err error) {
 	}
 	var file *sql.DB
 	if db.Pool != nil {
-		tx.sql, tx.life, err = db.Pool.Begin(tx.ctx, readOnly)
+		err = tx.begin(readOnly)
 	} else if file, err = db.open(); err == nil {
 		defer db.joinQueue()()
 		defer file.Close()
@@ -146,5 +147,8 @@ func (db *DB) run(readOnly bool, f func(*Tx) error) (err error) {
 	} else if err != nil {
 		return err
 	}
-	return tx.fail(tx.sql.Commit())
+	if tx.fail(tx.sql.Commit()) == nil && db.Pool != nil {
+		db.witness.note(tx.seen)
+	}
+	return tx.err
 }

@@ -40,6 +40,23 @@ func TestAFileThatIsOverwrittenInUseHasANewLife(t *testing.T) {
 	}
 }
 
+func TestTheLossOfTheVeryLastCommitBeginsANewLife(t *testing.T) {
+	db := newDB(t)
+	db.KeepOpen()
+	defer db.Pool.Close()
+	lifeAfter(t, db, 1)
+	backup := testkit.Must(os.ReadFile(db.Path))
+	life := lifeAfter(t, db, 2)
+	testkit.Check(t, os.WriteFile(db.Path, backup, 0o600))
+	next := lifeAfter(t, db, 3)
+	if next == life {
+		t.Error("it went unnoticed")
+	}
+	if lifeAfter(t, db) != next {
+		t.Error("one loss began two lives")
+	}
+}
+
 func TestAPoolLetsAWaitingCommandGoFirst(t *testing.T) {
 	db := newDB(t)
 	db.KeepOpen()

@@ -24,6 +24,7 @@ type Tx struct {
 	ctx       context.Context
 	watchdog  *time.Timer // ends ctx if a Remote database does not answer
 	life      string
+	seen      sighting
 	gathering *gathering // nil outside Gather
 
 	summary summary

@@ -194,6 +194,7 @@ func (tx *Tx) insert(e *entry.Entry, live int) {
 	tx.exec("INSERT INTO entries VALUES ($1, $2, $3, $4, $5, $6)", int64(s.LastRef), e.ID[:], int64(e.Stamp), max(len(e.Signed), entrySize), live, shelfOf(e.Table, e.Class()))
 	tx.exec("INSERT INTO bodies VALUES ($1, $2)", int64(s.LastRef), e.Signed)
 	s.Digests.Toggle(e.ID)
+	tx.seen.ref, tx.seen.id = int64(s.LastRef), e.ID[:]
 	if tx.changed = true; e.Compare(s.Head) > 0 {
 		s.Head = e.Header
 	}

@@ -147,7 +147,7 @@ func takeSome[T any](ctx context.Context, queue chan T, most int) (items []T) {
 
 func (s *Service) commit(ctx context.Context, st state, lease *lease, batch []*job) (order directory.Store, err error) {
 	var lost error
-	err = s.db.During(st.life).Update(func(tx *logdb.Tx) error {
+	err = s.updateLevel(ctx, lease, func(tx *logdb.Tx) error {
 		registrar, err := s.registrar.Within(tx, st.roster)
 		if err != nil {
 			return err
@@ -176,7 +176,8 @@ func (s *Service) commit(ctx context.Context, st state, lease *lease, batch []*j
 	})
 	if err != nil {
 		lease.giveUp()
-		s.unwritten.CompareAndSwap(false, !errors.Is(err, logdb.ErrNewLife) && lost == nil)
+		refused := !errors.Is(err, logdb.ErrNewLife) && !errors.Is(err, errBehind) && lost == nil
+		s.unwritten.CompareAndSwap(false, refused)
 	}
 	return order, err
 }

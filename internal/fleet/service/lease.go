@@ -9,6 +9,7 @@ import (
 
 	"larchway.example/larchway/internal/base/ctxtime"
 	"larchway.example/larchway/internal/fleet/directory"
+	"larchway.example/larchway/internal/fleet/entry"
 )
 
 const (
@@ -25,6 +26,7 @@ type lease struct {
 	directory.LeaseRequest
 	state state
 	began time.Time
+	heads map[entry.ID]*exit // as a hearing's
 }
 
 // takeLease also fetches what others have written.
@@ -37,6 +39,7 @@ func (s *Service) takeLease(ctx context.Context, st state) (*lease, error) {
 			err = s.checkOtherHalf(ctx, st, heard.granted)
 		}
 		if err == nil {
+			l.heads = heard.heads
 			return l, nil
 		}
 		l.giveUp()

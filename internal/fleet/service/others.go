@@ -8,6 +8,7 @@ import (
 
 	"larchway.example/larchway/internal/fleet/directory"
 	"larchway.example/larchway/internal/fleet/entry"
+	"larchway.example/larchway/internal/fleet/logdb"
 	"larchway.example/larchway/internal/fleet/operator"
 )
 
@@ -30,7 +31,7 @@ type answer struct {
 
 func (s *Service) writer(st state) directory.Writer {
 	if s.db.Remote { // all of its instances are one writer
-		return directory.Writer(st.life)
+		return directory.Writer(logdb.PoolLife(st.life))
 	}
 	return directory.Writer(s.instance + st.life)
 }
@@ -39,7 +40,8 @@ func (s *Service) writer(st state) directory.Writer {
 type hearing struct {
 	rival   time.Duration // how long ago another database asked one of the exits for a lease
 	granted []*exit
-	split   bool // a rival could have the other half
+	heads   map[entry.ID]*exit // the newest entries of those, each with one that has it
+	split   bool               // a rival could have the other half
 }
 
 // hearOthers returns once the database has all that half of the exits have confirmed to other writers, and they have granted the request.
@@ -53,7 +55,7 @@ func hearOthers(ctx context.Context, st state, p poll) (h hearing, _ error) {
 			p.answers <- answer{from: e, err: errFarBehind}
 		}
 	}
-	h.rival = math.MaxInt64
+	h.rival, h.heads = math.MaxInt64, map[entry.ID]*exit{}
 	limit, awaited := time.After(storeLimit), slices.Clone(exits)
 	for refused, failed := 0, 0; ; {
 		granted, unrivalled := len(h.granted), len(exits) > 0 && slices.Contains(h.granted, exits[0]) && h.rival > rivalLife
@@ -79,6 +81,7 @@ func hearOthers(ctx context.Context, st state, p poll) (h hearing, _ error) {
 				refused++
 			} else if a.err == nil {
 				h.granted = append(h.granted, a.from)
+				h.heads[a.Head] = a.from
 			} else if failed++; 2*failed > len(exits) {
 				return h, tooFew(exits, a.err)
 			}

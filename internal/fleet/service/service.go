@@ -22,6 +22,7 @@ import (
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/fleet/directory"
+	"larchway.example/larchway/internal/fleet/entry"
 	"larchway.example/larchway/internal/fleet/ledger"
 	"larchway.example/larchway/internal/fleet/logdb"
 )
@@ -41,6 +42,7 @@ type Service struct {
 	tasks     sync.WaitGroup
 	instance  string        // random
 	far       farMark       // only commitAll uses it
+	fetched   entry.ID      // the last head that updateLevel has pulled
 	pulls     atomic.Uint64 // counts those that another writer has caused
 	unwritten atomic.Bool   // the database has refused a change, and taken none since
 

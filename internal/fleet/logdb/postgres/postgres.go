@@ -55,7 +55,8 @@ func Attach(db *logdb.DB, url string) error {
 	p := &pool{DB: stdlib.OpenDB(*config, stdlib.OptionResetSession(checkWritable))}
 	p.SetMaxOpenConns(connections)
 	p.SetMaxIdleConns(connections)
-	db.Pool, db.Remote = p, true
+	db.UsePool(p)
+	db.Remote = true
 	db.Path = fmt.Sprintf("PostgreSQL database %q at %s", config.Database, net.JoinHostPort(config.Host, strconv.Itoa(int(config.Port))))
 	return nil
 }

@@ -145,3 +145,48 @@ func TestAServerThatIsMadeReadOnlyIsLeft(t *testing.T) {
 	r.await("the reload", func() bool { return first.query("SHOW transaction_read_only") == "on" })
 	r.await("a change to be made", func() bool { return r.once("POST", "/api/user", `{"username":"bo"}`) == 200 })
 }
+
+// dumpData returns what puts the present rows back into the tables that the database has.
+func (s *server) dumpData() (restore func()) {
+	dump := testkit.Must(s.command("pg_dump", "--data-only", urlOf(s)).Output())
+	script := "SET synchronous_commit = local; TRUNCATE entries, bodies, states, names, dropped, notes;\n" + string(dump)
+	return func() {
+		s.r.await("the dump to be loaded", func() bool { // it can lose a deadlock with the service
+			load := s.command("psql", "-Xq1", "-v", "ON_ERROR_STOP=1", "-f", "-", urlOf(s))
+			load.Stdin = strings.NewReader(script)
+			return load.Run() == nil
+		})
+	}
+}
+
+func TestADumpOfDataAloneIsNoticedByEveryInstance(t *testing.T) {
+	testkit.Long(t)
+	postgresPrograms(t)
+	r := newRig(t)
+	s := r.newServer()
+	s.wipe()
+	s.start()
+	key, url := r.newKey("shop", "90d"), urlOf(s)+"&synchronous_commit=local"
+	instances := []*instance{r.serve(key, "--database", url), r.serve(key, "--database", url)}
+	sell := func(at int, name string) int {
+		bot := &shop.Client{URLs: r.URLs[at : at+1], Token: r.Token}
+		return testkit.Must(bot.Do(r.ctx, "POST", "/api/user", shop.Fields{"username": name})).Code
+	}
+	for i := range 6 {
+		name, seller := fmt.Sprint("user", i), i%2 // the second instance is asked again, whether or not it has seen the sale
+		sell(0, "first")
+		sell(1, "first")
+		restore := s.dumpData()
+		if seller == 0 {
+			testkit.Check(t, instances[1].Signal(syscall.SIGSTOP))
+		}
+		first := sell(seller, name)
+		testkit.Check(t, instances[0].Signal(syscall.SIGSTOP))
+		restore()
+		testkit.Check(t, instances[1].Signal(syscall.SIGCONT))
+		if second := sell(1, name); first != 200 || second != 409 {
+			t.Errorf("instance %d answered a sale with %d, and after the restore the same name got %d", seller, first, second)
+		}
+		testkit.Check(t, instances[0].Signal(syscall.SIGCONT))
+	}
+}
