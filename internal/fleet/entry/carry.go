@@ -143,7 +143,11 @@ func (s Cells) withoutFolded() Cells {
 // Overruled reports whether the expiry has been set since a command extended it, at about
 // some stamp. It is for an extension that has no cell, since it was folded or the fourth release made it.
 func (s Cells) Overruled(made uint64) bool {
-	if s.carry(Expires).folded[Commands] > 0 {
+	own, _ := s.Get(Expires)
+	_, tally, _ := s.tally(byCommands)
+	k := s.carry(Expires)
+	crossed := s.isSum(own) && k.tallied[Commands] < tally.added // so it is startOf that decides, and not mended
+	if crossed || k.folded[Commands] > 0 {
 		return s.SetAt(Expires) > made
 	}
 	return s.tallyUndone(made)
