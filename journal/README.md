@@ -150,7 +150,8 @@ An entry is *current* if no later one overturns its decision or finding. Otherwi
 | [One signed log](signed-log.md) | Accounts and nodes in a log that merges forks, shows gaps and is its own snapshot | Current |
 | [The accounts service](accounts-service.md) | Confirming at half of the exits, a key that can be revoked, repeats, and plans | Partly replaced by [Commands beside the service](commands-beside-the-service.md) and [A device too many](a-device-too-many.md) |
 | [A device too many](a-device-too-many.md) | Refusing it before it is served, without shutting out one that crashed | Current |
-| [Commands beside the service](commands-beside-the-service.md) | What an independent check found, and how two writers keep from losing names and extensions | Current |
+| [Commands beside the service](commands-beside-the-service.md) | What an independent check found, and how two writers keep from losing names and extensions | Partly replaced by [Additions](additions.md) |
+| [Additions](additions.md) | Storing each extension under its key, and deriving the expiry | Current |
 | [Signed settings](signed-settings.md) | Nodes that follow the authority, and a firewall on the exit's own sockets | Current |
 | [The operator in their own tunnel](the-operator-in-the-tunnel.md) | A pass in the TLS hello, which opens only the control ports | Current |
 | [One key less](one-key-less.md) | Dropping the gossip key, and waiting for exits' disks | Current |
@@ -607,6 +608,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [Two databases that each reached half of the exits lost an extension](bugs/two-databases-with-half-of-the-exits-each.md)
 - [A link was made just before the exits were told](bugs/a-link-made-before-the-exits-were-told.md)
 - [One account's new expiry had the rest of a list extended twice](bugs/a-list-extended-twice.md)
+- [A dump of data alone went unnoticed](bugs/a-dump-of-data-alone.md)
 - [A node that was recovered from an old file lost its later settings](bugs/a-recovered-file-undid-settings.md)
 - [Files that Windows had rewritten were called damaged](bugs/files-that-windows-rewrote.md)
 - [Five faults of `setup`](bugs/what-a-second-setup-got-wrong.md)

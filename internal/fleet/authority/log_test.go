@@ -216,7 +216,7 @@ func TestAMirrorThatAnEarlierReleaseRemovedDoesNotReturnWithABackup(t *testing.T
 
 // The second release signed nothing when the mirrors changed, so both copies are of one revision.
 func TestAMirrorThatTheSecondReleaseRemovedDoesNotReturnWithABackup(t *testing.T) {
-	testkit.KnownIssue(t, `links name .*kept.*removed`, "a mirror that the second release removed can come back with a backup from before that")
+	testkit.KnownIssue(t, `^the removed mirror is back$`, "a mirror that the second release removed can come back with a backup from before that")
 	restoreAfterRemovingAMirror(t, 0)
 }
 
@@ -236,7 +236,10 @@ func restoreAfterRemovingAMirror(t *testing.T, later uint64) {
 	}
 	kept, removed := fleet.Mirror{URL: "https://kept.example/"}, fleet.Mirror{URL: "https://removed.example/"}
 	backup, latest := earlier(1e18, kept, removed), earlier(1e18+later, kept)
-	if pull(backup, atAnExit(latest)); !slices.Equal(backup.Mirrors(), []fleet.Mirror{kept}) {
-		t.Errorf("links name %v", backup.Mirrors())
+	pull(backup, atAnExit(latest))
+	if got := backup.Mirrors(); slices.Equal(got, []fleet.Mirror{kept, removed}) {
+		t.Error("the removed mirror is back")
+	} else if !slices.Equal(got, []fleet.Mirror{kept}) {
+		t.Errorf("links name %v", got)
 	}
 }
