@@ -27,7 +27,7 @@ func (p failingCommits) Begin(ctx context.Context, readOnly bool) (*sql.Tx, stri
 
 func TestAKeyThatIsNotLoggedHasNoFile(t *testing.T) {
 	a, path := newNetwork(t, 1), filepath.Join(t.TempDir(), "shop.key")
-	a.db.Pool = failingCommits{testkit.Must(sql.Open("sqlite", a.db.Path+"?_pragma=foreign_keys(1)"))}
+	a.db.UsePool(failingCommits{testkit.Must(sql.Open("sqlite", a.db.Path+"?_pragma=foreign_keys(1)"))})
 	defer a.db.Pool.Close()
 	wantError(t, a.NewServiceKey("shop", time.Now().Add(time.Hour), path), "FOREIGN KEY")
 	if _, err := os.Stat(path); err == nil {
