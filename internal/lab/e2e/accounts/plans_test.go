@@ -151,7 +151,7 @@ func TestADeviceTooManyGetsNoSession(t *testing.T) {
 	}
 }
 
-func TestAResetWithNoKeyIsNotRepeated(t *testing.T) {
+func TestEveryResetWithNoKeyIsCarriedOut(t *testing.T) {
 	testkit.Slow(t)
 	r := newRig(t)
 	r.serve(r.newKey("shop", "90d"))
@@ -163,15 +163,16 @@ func TestAResetWithNoKeyIsNotRepeated(t *testing.T) {
 		})
 		return reply
 	}
-	began := time.Now()
 	reset()
 	phone.works()
 	r.await("some use", func() bool {
 		r.operate("user usage") // which has the exits hand over their counts
 		return *r.ok("GET /api/user/ada", nil).UsedTraffic > 0
 	})
-	if *reset().UsedTraffic == 0 && time.Since(began) < 50*time.Second { // after a minute it is a new request
-		t.Error("the repeat forgave what was used meanwhile")
+	phone.Kill()
+	used := *r.ok("GET /api/user/ada", nil).UsedTraffic
+	if left := *reset().UsedTraffic; left >= used {
+		t.Errorf("of %d bytes, a second reset left %d", used, left)
 	}
 }
 
