@@ -70,7 +70,7 @@ func (p *peer) setUp(ctx context.Context, c testbed.NetworkConfig, s Scenario) (
 	ctx, stop := context.WithCancel(ctx)
 	run := &peerRun{peer: p}
 	run.rig = &rig{Network: n, launch: run.launch, close: func() error { stop(); return n.Close() }}
-	if err := run.startServers(ctx, c.Policy.LinkOf(c.Seed, c.FirstSubscriber()), s); err != nil {
+	if err := run.startServers(ctx, c.Policy.LinkOf(c.Seed, c.Subscriber(1)), s); err != nil {
 		return nil, errors.Join(err, run.rig.close())
 	}
 	return run.rig, nil

@@ -77,7 +77,7 @@ func (t *Trial) run(ctx context.Context, dir string) (err error) {
 			began <- e.Time
 		}
 	}
-	t.first, t.born = config.FirstSubscriber(), began
+	t.first, t.born = config.Subscriber(1), began
 	t.link = t.policy.LinkOf(t.Seed, t.first)
 	s.mix = s.mixOn(t.link)
 	if t.scenario = s; s.direct {

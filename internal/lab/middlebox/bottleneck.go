@@ -17,7 +17,8 @@ var NeighbourRange = netip.MustParsePrefix("198.19.128.0/17")
 type bottleneck struct {
 	Link
 	first   netip.Addr // the subscriber that drew it
-	policy  *Policy    // if it has one of its own
+	policy  *Policy    // of a further uplink: what its Link is drawn from
+	access  *Policy    // the network's, with the first subscriber's own settings
 	users   int
 	began   time.Time
 	queue   [2]queue
@@ -49,6 +50,7 @@ func (e *Engine) bottleneckFor(now time.Time, subscriber netip.Addr) *bottleneck
 // refit gives a link what the policy now says. What is in its queues stays there.
 func (e *Engine) refit(now time.Time, b *bottleneck) {
 	was := b.Link
+	b.access = e.policy.For(b.first)
 	b.Link = cmp.Or(b.policy, &e.policy).LinkOf(e.seed, b.first)
 	for d := range b.queue {
 		if b.Recording[d] != was.Recording[d] || b.Vary[d] != was.Vary[d] || b.TraceFrom != was.TraceFrom {
@@ -114,7 +116,7 @@ func (b *bottleneck) catchUp(now time.Time) {
 
 // carryBeside decides what becomes of a neighbour's packet.
 func (e *Engine) carryBeside(now time.Time, b *bottleneck, d Dir, size int) Verdict {
-	pol, n := &e.policy, b.beside
+	pol, n := b.access, b.beside
 	if !b.policer[d].admit(now, size, pol.Police[d], pol.PoliceBurst) {
 		return Verdict{Cause: CausePolicer}
 	}

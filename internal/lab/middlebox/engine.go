@@ -148,7 +148,7 @@ func (e *Engine) judge(now time.Time, p *Packet) Verdict {
 	if p.RST {
 		e.end(now, f, "closed")
 	}
-	return Verdict{Action: Deliver, At: at, Source: f.sub.public}
+	return Verdict{Action: Deliver, At: at, Source: f.sub.public, TCP: f.sub.link.access.TCP}
 }
 
 // censor returns why the packet may not pass, if it may not. f may be nil.
@@ -179,7 +179,7 @@ func (e *Engine) censor(now time.Time, f *flow, p *Packet) Cause {
 
 // shape returns when the packet leaves the bottleneck, or why it never does.
 func (e *Engine) shape(now time.Time, f *flow, p *Packet) (time.Time, Cause) {
-	pol, d, link := &e.policy, p.Dir, f.sub.link
+	pol, d, link := f.sub.link.access, p.Dir, f.sub.link
 	if p.Size > pol.MTU && !p.Reliable {
 		return now, CauseMTU
 	}
@@ -187,6 +187,9 @@ func (e *Engine) shape(now time.Time, f *flow, p *Packet) (time.Time, Cause) {
 		return now, CauseQueue
 	}
 	link.catchUp(now)
+	if !f.policer[d].admit(now, p.Size, pol.FlowPolice[d], pol.PoliceBurst) {
+		return now, CausePolicer
+	}
 	if !link.policer[d].admit(now, p.Size, pol.Police[d], pol.PoliceBurst) {
 		return now, CausePolicer
 	}
@@ -214,7 +217,7 @@ func (e *Engine) shape(now time.Time, f *flow, p *Packet) (time.Time, Cause) {
 
 // arrival returns when a packet that leaves the bottleneck at out arrives.
 func (e *Engine) arrival(now, out time.Time, f *flow, p *Packet) time.Time {
-	pol, d, link := &e.policy, p.Dir, f.sub.link
+	pol, d, link := f.sub.link.access, p.Dir, f.sub.link
 	if f.held.covers(now, d) {
 		f.heldPackets++
 		out = later(out, f.held[d])

@@ -164,6 +164,7 @@ func (p *Policy) setLink(key, value string) error {
 // LinkOf returns the link that a subscriber draws under a seed. That goes by its provider and
 // the last two bytes of its address, so the nth subscriber draws alike in the testbed and the simulator.
 func (p *Policy) LinkOf(seed uint64, subscriber netip.Addr) Link {
+	p = p.For(subscriber)
 	ip := subscriber.As16()
 	rng := named(seed, fmt.Sprint("link ", p.ProviderOf(subscriber), ip[14], ip[15]))
 	l, most := p.Link, &p.most

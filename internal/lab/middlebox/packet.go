@@ -7,7 +7,7 @@
 //
 // In both directions a packet meets, in this order:
 //
-//	flow table → censor → MTU → policer → queues → loss → freeze count → delay
+//	flow table → censor → MTU → policers → queues → loss → freeze count → delay
 //
 // So failed attempts count as connections, lost packets use up the link's
 // rate, and a freeze allowance is spent only by what got through.
@@ -143,4 +143,5 @@ type Verdict struct {
 	At     time.Time
 	Cause  Cause      // unless delivered
 	Source netip.Addr // if delivered: the subscriber's address as the relay sees it
+	TCP    TCPBoxes   // if delivered: what it has yet to meet, if it is TCP
 }

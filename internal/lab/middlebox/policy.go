@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/netip"
 	"slices"
 	"strings"
 	"time"
@@ -22,7 +23,8 @@ type Policy struct {
 
 	Shared      int        // subscribers on each link, in order of appearance
 	Police      [2]float64 // bit/s of a token bucket on each link; 0 is none
-	PoliceBurst int        // its depth in bytes
+	FlowPolice  [2]float64 // the same, on each flow
+	PoliceBurst int        // their depth in bytes
 	MTU         int        // larger IP packets vanish, with no ICMP
 
 	BurstPackets float64       // the mean length of a run of losses, or
@@ -31,6 +33,8 @@ type Policy struct {
 	Jitter       time.Duration // up to this much more each way, keeping a flow's order
 	Reorder      float64       // the share of packets that others may pass
 	ReorderDelay time.Duration // how late those are
+
+	TCP TCPBoxes
 
 	Rules
 
@@ -44,6 +48,9 @@ type Policy struct {
 	// which relays freeze and which are blocked, and may have rules of its own.
 	Providers  int
 	byProvider [MaxProviders][]setting
+
+	// bySubscriber holds what differs for one subscriber, by the address that it first has.
+	bySubscriber map[netip.Addr][]setting
 
 	// Relays holds what differs by relay. A key is "*" for all of them, a
 	// position in Config.Relays counting from 1, or an address and port.
@@ -75,12 +82,14 @@ const DialWindow = time.Minute
 // MaxMTU is the size of the largest IP packet that any policy passes.
 const MaxMTU = 1500
 
+// HostileCensor is the settings of the hostile network's censor, to follow those of a link.
+const HostileCensor = ",freeze=50%,burn-every=40s"
+
 const (
 	baseSettings = "queue=100ms,shared=1,providers=1,police-burst=64KB,mtu=1500,reorder-delay=10ms,freeze-bytes=16KB-20KB," +
 		"allow-names-on=tcp+udp,udp-idle=30s,dials=6,wander-every=2s,reroute-every=15s,neighbour-share=100%"
 	cleanSettings = "rate-down=20M,rate-up=5M,rtt=100ms"
 	lossySettings = cleanSettings + ",loss=30%"
-	hostileCensor = ",freeze=50%,burn-every=40s"
 	fieldSettings = "rate-down=2M-50M,rate-up=500k-12.5M,vary=20%-70%,rtt=40ms-300ms,queue=100ms-2s,loss=0-30%,neighbours=either,neighbour-share=20%"
 )
 
@@ -88,8 +97,8 @@ var profiles = map[string]string{
 	"open":       "",
 	"clean":      cleanSettings,
 	"lossy":      lossySettings,
-	"hostile":    lossySettings + hostileCensor,
-	"field":      fieldSettings + hostileCensor,
+	"hostile":    lossySettings + HostileCensor,
+	"field":      fieldSettings + HostileCensor,
 	"tcp-only":   lossySettings + ",block-udp=true",
 	"all-freeze": lossySettings + ",freeze=100%",
 	"freeze-25":  lossySettings + ",freeze=100%,freeze-packets=25,freeze-acks=true,allow-names-on=tcp",
@@ -142,21 +151,28 @@ func Parse(spec string) (Policy, error) {
 func (p *Policy) Set(settings string) error {
 	next := *p
 	next.Relays = maps.Clone(p.Relays)
+	next.bySubscriber = maps.Clone(p.bySubscriber)
 	for _, setting := range fields(settings) {
 		key, value, _ := strings.Cut(setting, "=")
 		if err := next.set(key, value); err != nil {
 			return fmt.Errorf("setting %q: %w", setting, err)
 		}
 	}
-	if err := next.check(); err != nil {
+	if err := next.checkLinks(); err != nil {
 		return err
 	}
 	*p = next
 	return nil
 }
 
-// checkSettings returns an error unless the settings would suit some policy.
+// checkSettings returns an error unless the settings would suit some policy during a run.
 func checkSettings(settings string) error {
+	for _, setting := range fields(settings) {
+		key, _, _ := strings.Cut(setting, "=")
+		if strings.HasPrefix(key[strings.LastIndexByte(key, '.')+1:], "tcp-") {
+			return fmt.Errorf("%s cannot change during a run", key)
+		}
+	}
 	p := Policy{Providers: MaxProviders, Link: Link{Rate: [2]float64{1, 1}}}
 	return p.Set(settings)
 }
@@ -168,18 +184,44 @@ func (p *Policy) set(key, value string) error {
 	if rest, ok := strings.CutPrefix(key, "provider."); ok {
 		return p.setProvider(rest, value)
 	}
+	if rest, ok := strings.CutPrefix(key, "subscriber."); ok {
+		return p.setSubscriber(rest, value)
+	}
 	switch key {
 	case "providers":
 		if err := parseCount(&p.Providers, value, 1); err != nil || p.Providers <= MaxProviders {
 			return err
 		}
 		return fmt.Errorf("want at most %d", MaxProviders)
+	case "shared":
+		return parseCount(&p.Shared, value, 1)
+	case "burn-every":
+		if err := parseDuration(&p.BurnEvery, value); err != nil || p.BurnEvery == 0 || p.BurnEvery >= time.Second {
+			return err
+		}
+		return errors.New("want a second or more, or 0 for never")
+	case "udp-idle":
+		return parseDuration(&p.UDPIdle, value)
+	case "dials":
+		return parseCount(&p.DialLimit, value, 1)
+	case "penalty":
+		return parseDuration(&p.Penalty, value)
+	}
+	if err := p.setAccess(key, value); !errors.Is(err, errUnknownKey) {
+		return err
+	}
+	return p.Rules.set(key, value)
+}
+
+// setAccess handles the keys that can differ from one subscriber to the next.
+func (p *Policy) setAccess(key, value string) error {
+	switch key {
 	case "neighbour-share":
 		return parseShare(&p.NeighbourShare, value)
 	case "police", "police-up", "police-down":
 		return setByDir(&p.Police, key, value, parseRate)
-	case "shared":
-		return parseCount(&p.Shared, value, 1)
+	case "flow-police", "flow-police-up", "flow-police-down":
+		return setByDir(&p.FlowPolice, strings.TrimPrefix(key, "flow-"), value, parseRate)
 	case "police-burst":
 		return parseCount(&p.PoliceBurst, value, 1500)
 	case "mtu":
@@ -199,22 +241,13 @@ func (p *Policy) set(key, value string) error {
 		return parseShare(&p.Reorder, value)
 	case "reorder-delay":
 		return parseDuration(&p.ReorderDelay, value)
-	case "burn-every":
-		if err := parseDuration(&p.BurnEvery, value); err != nil || p.BurnEvery == 0 || p.BurnEvery >= time.Second {
-			return err
-		}
-		return errors.New("want a second or more, or 0 for never")
-	case "udp-idle":
-		return parseDuration(&p.UDPIdle, value)
-	case "dials":
-		return parseCount(&p.DialLimit, value, 1)
-	case "penalty":
-		return parseDuration(&p.Penalty, value)
+	case "block-udp":
+		return p.Rules.set(key, value)
 	}
-	if err := p.setLink(key, value); !errors.Is(err, errUnknownKey) {
+	if err := p.TCP.set(key, value); !errors.Is(err, errUnknownKey) {
 		return err
 	}
-	return p.Rules.set(key, value)
+	return p.setLink(key, value)
 }
 
 // setByDir sets one direction if key ends in -up or -down, and otherwise both.

@@ -40,7 +40,7 @@ type subscriber struct {
 	owner  *subscriber // if this is one of several uplinks, the first of them
 	// provider is that of its first address.
 	provider int
-	rules    *Rules // that provider's
+	rules    *Rules // that provider's, unless it has settings of its own
 	loss     [2]lossChain
 	flows    []*flow // those that the engine tracks, oldest first
 
@@ -98,6 +98,7 @@ type flow struct {
 	releases                [2][]time.Time // when packets that are held go on, in order, until that is logged
 	throttleRate            float64
 	throttle                [2]queue
+	policer                 [2]policer
 	lastAt                  [2]time.Time // no packet passes an earlier one unless reordered
 
 	payload [2]int64 // delivered
@@ -128,7 +129,7 @@ func (e *Engine) subscriber(now time.Time, addr netip.Addr) *subscriber {
 		return s
 	}
 	s := &subscriber{id: addr, addr: addr, public: addr, draw: e.draw(addr.String()), link: e.bottleneckFor(now, addr), provider: e.policy.ProviderOf(addr)}
-	s.rules = &e.rules[s.provider]
+	e.adoptOwn(s)
 	e.subscribers[addr] = s
 	e.subscriberList = append(e.subscriberList, s)
 	for _, b := range e.blackouts {
@@ -181,6 +182,9 @@ func (e *Engine) adoptPolicy() {
 	}
 	for _, r := range e.relayList {
 		e.configure(r)
+	}
+	for _, s := range e.subscriberList {
+		e.adoptOwn(s)
 	}
 }
 

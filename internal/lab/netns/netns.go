@@ -27,15 +27,23 @@ func (n *Namespace) Path() string {
 
 // IP runs lines of ip(8) commands in the namespace.
 func (n *Namespace) IP(format string, args ...any) error {
+	return n.feed(exec.Command("ip", "-batch", "-"), "iproute2", fmt.Sprintf(format, args...))
+}
+
+// NFT loads rules of nft(8) in the namespace.
+func (n *Namespace) NFT(format string, args ...any) error {
+	return n.feed(exec.Command("nft", "-f", "-"), "nftables", fmt.Sprintf(format, args...))
+}
+
+// feed gives a script to cmd, which comes with that package.
+func (n *Namespace) feed(cmd *exec.Cmd, comesWith, script string) error {
 	var out bytes.Buffer
-	script := fmt.Sprintf(format, args...)
-	cmd := exec.Command("ip", "-batch", "-")
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = strings.NewReader(script), &out, &out
 	if err := n.Start(cmd); err != nil {
-		return fmt.Errorf("%w (it comes with iproute2)", err)
+		return fmt.Errorf("%w (it comes with %s)", err, comesWith)
 	}
 	if cmd.Wait() != nil {
-		return fmt.Errorf("ip: %s, in:\n%s", bytes.TrimSpace(out.Bytes()), script)
+		return fmt.Errorf("%s: %s, in:\n%s", cmd.Args[0], bytes.TrimSpace(out.Bytes()), script)
 	}
 	return nil
 }

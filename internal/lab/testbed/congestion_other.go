@@ -10,3 +10,7 @@ import (
 func congestionControl(string) func(_, _ string, c syscall.RawConn) error {
 	return func(string, string, syscall.RawConn) error { return errors.ErrUnsupported }
 }
+
+func transparent(name string) func(_, _ string, c syscall.RawConn) error {
+	return congestionControl(name)
+}

@@ -20,6 +20,7 @@ type Host struct {
 
 	ns      *netns.Namespace
 	network *Network
+	phone   bool
 	node    *Node // the server or client that runs here, if one does
 }
 

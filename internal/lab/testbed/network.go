@@ -49,6 +49,9 @@ type NetworkConfig struct {
 	Seed       uint64
 	Attachment Attachment // TUN if empty
 	Relays     int        // 12 if zero
+	// Phones makes each subscriber a phone: its client runs as an ordinary user, and
+	// its kernel sends by CUBIC and lets no program choose BBR. It needs namespaces.
+	Phones bool
 	// Crowded is for many more nodes than cores. It gives them few threads each, has
 	// the kernel run the middlebox first, then servers, then clients, and lets
 	// packets and timers be a millisecond late.
@@ -60,9 +63,9 @@ type NetworkConfig struct {
 	OnEvent func(middlebox.Event)
 }
 
-// FirstSubscriber returns the address that the first will have with the TUN attachment.
-func (c NetworkConfig) FirstSubscriber() netip.Addr {
-	return c.Policy.Spread(zoneAddr(subscriberZone, 1), 1)
+// Subscriber returns the address that the nth, counting from 1, will have with the TUN attachment.
+func (c NetworkConfig) Subscriber(n int) netip.Addr {
+	return c.Policy.Spread(zoneAddr(subscriberZone, n), n)
 }
 
 // A Site is where a relay, or another tunnel's server, runs.
@@ -132,6 +135,9 @@ func (n *Network) build(c NetworkConfig) (err error) {
 	}
 	if c.Relays < 0 || c.Policy.MTU == 0 {
 		return errors.New("a network needs relays, and a policy from middlebox.Parse")
+	}
+	if c.Policy.HasTCPBoxes() && (c.Attachment == Direct || c.Attachment == Sockets) {
+		return middlebox.ErrNeedsPackets
 	}
 	switch c.Attachment {
 	case TUN, Direct, "":

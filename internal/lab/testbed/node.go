@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"net/netip"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"syscall"
 
@@ -55,7 +54,7 @@ func (n *Node) Start() error {
 	if n.Process != nil && n.Process.State() == nil {
 		return fmt.Errorf("%s is running already", n.Name)
 	}
-	cmd := exec.Command(n.Binary, append([]string{n.Role, "--state", n.StateDir}, n.Args...)...)
+	cmd := n.Host.Command(n.Binary, append([]string{n.Role, "--state", n.StateDir}, n.Args...)...)
 	// The lab runs as root, and the packaged relay and most clients do not.
 	cmd.Env = append(append(os.Environ(), usertcp.NoOwnHelper+"=1"), n.Env...)
 	p, err := n.Host.Spawn(n.Name, cmd)

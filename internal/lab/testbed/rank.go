@@ -1,6 +1,9 @@
 package testbed
 
-import "os"
+import (
+	"os"
+	"sync"
+)
 
 // When hundreds of processes share a few cores, the kernel gives the middlebox no
 // more time than any one client, though it must forward the packets of all. So
@@ -8,10 +11,27 @@ import "os"
 // thread weighs as much as 87 clients, and at -10 as 9.
 var niceness = map[string]int{"middlebox": -20, "exit": -10, "relay": -10, "client": 0}
 
-// rankSelf puts this process, which has the middlebox, ahead of the nodes until Close.
+// crowded counts this process's open networks that are Crowded.
+var crowded struct {
+	sync.Mutex
+	networks int
+}
+
+// rankSelf puts this process, which has the middlebox, ahead of the nodes until its last crowded network closes.
 func (n *Network) rankSelf() {
-	schedule(os.Getpid(), niceness["middlebox"], false)
-	n.onClose(func() error { schedule(os.Getpid(), 0, false); return nil })
+	crowded.Lock()
+	defer crowded.Unlock()
+	crowded.networks++
+	RankFirst()
+	n.onClose(func() error {
+		crowded.Lock()
+		defer crowded.Unlock()
+		crowded.networks--
+		if crowded.networks == 0 {
+			schedule(os.Getpid(), 0, false)
+		}
+		return nil
+	})
 }
 
 // RankFirst puts this process, and all that it starts from now on, ahead of the machine's other work.

@@ -33,18 +33,20 @@ func zoneAddr(z zone, i int) netip.Addr {
 type router struct {
 	policy     middlebox.Policy
 	direct     bool
+	phones     bool
 	grain      time.Duration // of the middlebox's deliveries
 	ns         *netns.Namespace
 	namespaces []*netns.Namespace
 	attachment *tunbox.Attachment // nil if direct
 	detour     *detour            // made when first needed
 	neighbours *neighbours
+	proxies    []*proxy
 	spares     int // addresses given out
 	cut        map[path]bool
 }
 
 func newRouter(c NetworkConfig) (_ *router, err error) {
-	r := &router{policy: c.Policy, direct: c.Attachment == Direct, cut: make(map[path]bool)}
+	r := &router{policy: c.Policy, direct: c.Attachment == Direct, phones: c.Phones, cut: make(map[path]bool)}
 	r.neighbours = newNeighbours(r)
 	if c.Crowded {
 		r.grain = time.Millisecond
@@ -75,12 +77,13 @@ func (r *router) connect(h *Host, z zone, i int) (err error) {
 		return err
 	}
 	h.Addr = zoneAddr(z, i)
+	h.phone = r.phones && z == subscriberZone
 	if z == subscriberZone && !r.direct {
 		h.Addr = r.policy.Spread(h.Addr, i)
 		if err := r.attachDevice(h.ns); err != nil {
 			return err
 		}
-		return h.ns.IP("link set lo up\naddress add %s dev eth0\nroute add default dev eth0", h.Addr)
+		return h.ns.IP("link set lo up\naddress add %s dev eth0\n%s", h.Addr, h.defaultRoute("dev eth0"))
 	}
 	err = r.ns.IP(`link add %[1]s type veth peer name eth0 netns %[2]s
 		address add %[3]s dev %[1]s
@@ -95,8 +98,8 @@ func (r *router) connect(h *Host, z zone, i int) (err error) {
 		address add %s dev eth0
 		address add %s dev eth0 nodad
 		link set eth0 up
-		route add default via %s dev eth0 onlink
-		route add default via fe80::1 dev eth0`, h.Addr, h.Addr6(), gateway)
+		%s
+		route add default via fe80::1 dev eth0`, h.Addr, h.Addr6(), h.defaultRoute("via "+gateway+" dev eth0 onlink"))
 }
 
 // attachDevice gives a namespace an eth0 behind the middlebox.
@@ -138,7 +141,11 @@ func (r *router) attach(box *middlebox.Box) error {
 		device.Close()
 		return err
 	}
-	return r.ns.IP("route add %s dev middlebox\nroute add %s dev middlebox", subscribers, middlebox.ProviderRange)
+	err = r.ns.IP("route add %s dev middlebox\nroute add %s dev middlebox", subscribers, middlebox.ProviderRange)
+	if err != nil || !r.policy.HasTCPBoxes() {
+		return err
+	}
+	return r.addTCPBoxes()
 }
 
 func (*router) publish(s *Site) error {
@@ -160,6 +167,9 @@ func (*router) destinations() []netip.Prefix {
 
 func (r *router) close() error {
 	err := r.neighbours.close()
+	for _, p := range r.proxies {
+		p.close()
+	}
 	if r.attachment != nil {
 		r.attachment.Close()
 	}
@@ -190,7 +200,7 @@ func (n *Network) Move(h *Host) error {
 		return err
 	}
 	h.Addr = to
-	return h.ns.IP("address add %s dev eth0\naddress del %s/32 dev eth0\nroute add default dev eth0", to, from)
+	return h.ns.IP("address add %s dev eth0\naddress del %s/32 dev eth0\n%s", to, from, h.defaultRoute("dev eth0"))
 }
 
 func (n *Network) router() (*router, error) {

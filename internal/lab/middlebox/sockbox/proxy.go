@@ -65,6 +65,9 @@ func (s Shard) Check(p middlebox.Policy) error {
 	if s.Index < 0 || s.Index >= max(s.Count, 1) {
 		return fmt.Errorf("there is no shard %d of %d", s.Index, s.Count)
 	}
+	if p.HasTCPBoxes() {
+		return middlebox.ErrNeedsPackets
+	}
 	if s.Count > 1 && p.BurnEvery > 0 {
 		return errors.New("no shard knows the busiest relay of all: set burn-every=0, and burn through the control API")
 	}

@@ -29,6 +29,7 @@ type Attachment struct {
 	began   time.Time                       // grains count from it
 	lines   [2 * shards]*delay.Line[Device] // by the subscriber's shard, then Dir
 	readers [2]*watcher                     // by Dir
+	streams streams
 
 	mu      sync.RWMutex
 	devices []Device
@@ -40,6 +41,7 @@ type Attachment struct {
 // packets leave in batches, each up to that much late, for fewer wake-ups.
 func Attach(box *middlebox.Box, far Device, grain time.Duration) (*Attachment, error) {
 	a := &Attachment{box: box, far: far, grain: grain, began: time.Now(), stamps: map[Device]*Stamps{}, behind: make(map[netip.Addr]Device)}
+	a.streams = streams{tracks: box.Tracks, flows: map[middlebox.FlowKey]*[2]stream{}}
 	if err := a.start(); err != nil {
 		a.Close()
 		return nil, err
@@ -149,7 +151,15 @@ func (a *Attachment) forward(p *packet, dir middlebox.Dir, from Device) {
 			v.At = v.At.Add(a.grain - v.At.Sub(a.began)%a.grain)
 		}
 		shard := int(key.Client.Addr().As16()[15]) % shards
-		a.lines[2*shard+int(dir)].Add(v.At, p.ip, to)
+		line := a.lines[2*shard+int(dir)]
+		followed := v.TCP.Reassemble || v.TCP.Check == middlebox.Strict
+		if p.proto != middlebox.TCP || !followed {
+			line.Add(v.At, p.ip, to)
+			return
+		}
+		for _, s := range a.streams.pass(p, key, dir, v.At, v.TCP) {
+			line.Add(s.at, s.ip, to)
+		}
 	case middlebox.Reset:
 		// An end that finds the number inexact challenges it, which earns an exact one.
 		onward, back := p.resets()

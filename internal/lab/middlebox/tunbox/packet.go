@@ -81,12 +81,19 @@ func (p *packet) translate(field []byte, to netip.Addr) {
 
 // resets forges a TCP reset to the packet's receiver and one to its sender.
 func (p *packet) resets() (onward, back []byte) {
-	seq, ack := p.seq, be.Uint32(p.transport[8:])
-	next := seq + uint32(p.payload)
+	return reset(p.source(), p.destination(), p.seq, p.ack()), reset(p.destination(), p.source(), p.ack(), p.nextSeq())
+}
+
+// ack returns a TCP packet's acknowledgement number.
+func (p *packet) ack() uint32 { return be.Uint32(p.transport[8:]) }
+
+// nextSeq returns the sequence number after a TCP packet's last.
+func (p *packet) nextSeq() uint32 {
+	next := p.seq + uint32(p.payload)
 	if p.flags&(flagSYN|flagFIN) != 0 {
 		next++
 	}
-	return reset(p.source(), p.destination(), seq, ack), reset(p.destination(), p.source(), ack, next)
+	return next
 }
 
 func reset(from, to netip.AddrPort, seq, ack uint32) []byte {
