@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -10,9 +11,12 @@ import (
 	"larchway.example/larchway/internal/lab/bench"
 )
 
+const rootClientsUsage = "run clients as root on a kernel with BBR (default: as on a phone, by an ordinary user with CUBIC)"
+
 func init() {
 	var config bench.Config
 	var list bool
+	var users int
 	cmd := &cobra.Command{
 		Use:   "bench [SCENARIO|GROUP|NETWORK]...",
 		Short: "Measure tunnels side by side through the packet-level middlebox",
@@ -23,8 +27,13 @@ The groups are headline, neighbour, udp-blocked, links, censor, sweep, device an
 other network that the middlebox knows is run with the main job. Peers are looked
 for on PATH, and skipped by name if they are missing.
 
+On "people", each of many users draws a link by the seed, and all run the main job.
+The last lines give fetch p50 and p99 over all their fetches, and the physical limit.
+
 The exit status is 0 only if every trial ran and Larchway broke no promise.`,
 		Example: `  larchway lab bench headline --out results
+  larchway lab bench people --users 200
+  larchway lab bench people,freeze=0,burn-every=0 --tunnel vless
   larchway lab bench "lossy,rtt=300ms,burst=20ms" --tunnel larchway,hysteria
   larchway lab bench radio,trace-down=walk.down beside-cubic slow
   larchway lab bench sweep --seeds 1 --tunnel larchway,old=/usr/local/bin/larchway`,
@@ -36,10 +45,16 @@ The exit status is 0 only if every trial ran and Larchway broke no promise.`,
 			if len(words) == 0 {
 				words = []string{"lossy"}
 			}
+			config.Progress = cmd.ErrOrStderr()
+			if slices.ContainsFunc(words, bench.IsPeople) {
+				return benchPeople(cmd, config, words, users)
+			}
+			if cmd.Flags().Changed("users") {
+				return errors.New(`--users is only for "people"`)
+			}
 			if config.Scenarios, err = bench.Select(words...); err != nil {
 				return err
 			}
-			config.Progress = cmd.ErrOrStderr()
 			report, err := bench.Run(cmd.Context(), config)
 			if report == nil {
 				return err
@@ -54,10 +69,27 @@ The exit status is 0 only if every trial ran and Larchway broke no promise.`,
 	f.StringSliceVar(&config.Tunnels, "tunnel", nil, fmt.Sprintf(
 		"`tunnels` to run: %s, %s, FILE.toml for another, or NAME=PATH for another build of Larchway (default: each scenario's own)",
 		bench.Self, strings.Join(bench.PeerNames(), ", ")))
-	f.IntVar(&config.Seeds, "seeds", 3, "trials of each tunnel in each scenario")
+	f.BoolVar(&config.RootClients, "root-clients", false, rootClientsUsage)
+	f.IntVar(&users, "users", 200, "how many to run on people")
+	f.IntVar(&config.Seeds, "seeds", 3, "trials of each tunnel in each scenario; on people, populations to pool, and 1 unless given")
 	f.Uint64Var(&config.FirstSeed, "seed", 1, "the first trial's seed")
 	f.DurationVar(&config.Duration, "for", 0, "length of each trial (default: the scenario's own)")
-	f.IntVar(&config.Parallel, "parallel", 0, "trials at once (default: one for every two cores)")
+	f.IntVar(&config.Parallel, "parallel", 0, "trials at once (default: one for every two cores); on people, groups of ten users (default: as many as the cores can serve)")
 	f.StringVar(&config.Dir, "out", "", "keep the tables, numbers, plots, logs and histories in this new `folder`")
 	lab.AddCommand(cmd)
+}
+
+func benchPeople(cmd *cobra.Command, config bench.Config, words []string, users int) error {
+	if len(words) > 1 {
+		return errors.New(`"people" cannot run together with other scenarios`)
+	}
+	if !cmd.Flags().Changed("seeds") {
+		config.Seeds = 1
+	}
+	report, err := bench.RunPeople(cmd.Context(), config, words[0], users)
+	if report == nil {
+		return err
+	}
+	fmt.Fprint(cmd.OutOrStdout(), "\n", report.Markdown())
+	return errors.Join(err, report.Err())
 }

@@ -22,6 +22,7 @@ func init() {
 		config                    chaos.Config
 		required                  []string
 		onlyPlan, simulate, trace bool
+		rootClients               bool
 	)
 	cmd := &cobra.Command{
 		Use:   "chaos",
@@ -55,6 +56,7 @@ That needs no root, and repeats exactly.`,
 	f.Lookup("seed").Usage = "seed of the faults, the load and the middlebox"
 	f.DurationVar(&config.For, "for", 2*time.Minute, "how long the faults go on")
 	f.IntVar(&config.Clients, "clients", 50, "number of clients")
+	f.BoolVar(&rootClients, "root-clients", false, rootClientsUsage)
 	f.IntVar(&config.Exits, "exits", 6, "number of exits")
 	f.IntVar(&config.Relays, "relays", 16, "number of relays")
 	f.StringSliceVar(&config.Faults, "faults", schedule.Classes, "the `classes` of fault")
@@ -81,6 +83,7 @@ That needs no root, and repeats exactly.`,
 		} else if trace {
 			return errors.New("--trace needs --simulate")
 		}
+		config.Phones = !rootClients
 		config.Log = cmd.ErrOrStderr()
 		result, err := chaos.Run(cmd.Context(), config)
 		if result == nil {

@@ -30,6 +30,8 @@ type Config struct {
 	// Tunnels are words for FindTunnel. With none, each scenario is run with
 	// Self and the peers that suit it.
 	Tunnels []string
+	// RootClients runs every client as root on a kernel that has BBR. Otherwise they are phones.
+	RootClients bool
 	// Seeds is the number of trials of each tunnel in each scenario, with seeds
 	// that count up from FirstSeed.
 	Seeds     int
@@ -44,8 +46,8 @@ type Config struct {
 
 // Run runs every trial. If ctx ends first, the report has those that finished.
 func Run(ctx context.Context, c Config) (*Report, error) {
-	if c.Seeds < 1 || c.Seeds > 1000 || c.Parallel < 0 || c.Duration < 0 || c.Duration > 24*time.Hour {
-		return nil, errors.New("the seeds must number 1 to 1000, the duration be at most 24h, and nothing be negative")
+	if err := c.validate(); err != nil {
+		return nil, err
 	}
 	r, err := plan(c)
 	if err != nil {
@@ -54,21 +56,11 @@ func Run(ctx context.Context, c Config) (*Report, error) {
 	for _, skipped := range r.Skipped {
 		fmt.Fprintln(c.Progress, "skipping", skipped)
 	}
-	if runtime.GOOS != "linux" || os.Geteuid() != 0 {
-		return nil, errors.New("the bench needs root on Linux, to make network namespaces")
-	}
-	dir := c.Dir
-	if old, _ := os.ReadDir(dir); len(old) > 0 {
-		return nil, fmt.Errorf("%s is not empty", dir)
-	} else if dir == "" {
-		dir, err = os.MkdirTemp("", "larchway-bench-")
-		defer os.RemoveAll(dir)
-	} else {
-		err = os.MkdirAll(dir, 0o755)
-	}
+	dir, release, err := c.workspace()
 	if err != nil {
 		return nil, err
 	}
+	defer release()
 
 	parallel := cmp.Or(c.Parallel, max(runtime.GOMAXPROCS(0)/2, 1))
 	fmt.Fprintf(c.Progress, "%d trials, up to %d at once\n", len(r.Trials), parallel)
@@ -81,6 +73,51 @@ func Run(ctx context.Context, c Config) (*Report, error) {
 	return r, err
 }
 
+func (c Config) validate() error {
+	sound := 1 <= c.Seeds && c.Seeds <= 1000 && c.Parallel >= 0
+	if !sound || c.Duration < 0 || c.Duration > 24*time.Hour {
+		return errors.New("the seeds must number 1 to 1000, the duration be at most 24h, and nothing be negative")
+	}
+	return nil
+}
+
+// workspace returns the folder for a run's files, and a function to call when the run is over.
+func (c Config) workspace() (dir string, release func(), err error) {
+	if runtime.GOOS != "linux" || os.Geteuid() != 0 {
+		return "", nil, errors.New("the bench needs root on Linux, to make network namespaces")
+	}
+	if c.Dir == "" {
+		dir, err = os.MkdirTemp("", "larchway-bench-")
+		return dir, func() { os.RemoveAll(dir) }, err
+	}
+	if old, _ := os.ReadDir(c.Dir); len(old) > 0 {
+		return "", nil, fmt.Errorf("%s is not empty", c.Dir)
+	}
+	return c.Dir, func() {}, os.MkdirAll(c.Dir, 0o755)
+}
+
+// tunnels finds those that the user chose, or else Self and these peers. It says which are not installed.
+func (c Config) tunnels(peers []string) (found []Tunnel, skipped []string, err error) {
+	words := c.Tunnels
+	if len(words) == 0 {
+		words = append([]string{Self}, peers...)
+	}
+	for _, word := range words {
+		switch t, err := FindTunnel(word); {
+		case errors.Is(err, ErrMissing):
+			skipped = append(skipped, fmt.Sprint(t.Name, ": ", err))
+		case err != nil:
+			return nil, nil, err
+		case slices.ContainsFunc(found, func(o Tunnel) bool { return o.Name == t.Name }):
+			return nil, nil, fmt.Errorf("two tunnels are named %s", t.Name)
+		default:
+			t.onPhone = t.onPhone && !c.RootClients
+			found = append(found, t)
+		}
+	}
+	return found, skipped, nil
+}
+
 // plan lists the trials. Tunnels alternate within each seed, so that whatever
 // else the machine does falls on them alike.
 func plan(c Config) (*Report, error) {
@@ -88,23 +125,13 @@ func plan(c Config) (*Report, error) {
 	for i := range r.Scenarios {
 		s := &r.Scenarios[i]
 		s.duration = cmp.Or(c.Duration, s.duration)
-		words := c.Tunnels
-		if len(words) == 0 {
-			words = append([]string{Self}, s.peers...)
+		tunnels, skipped, err := c.tunnels(s.peers)
+		if err != nil {
+			return nil, err
 		}
-		var tunnels []Tunnel
-		for _, word := range words {
-			switch t, err := FindTunnel(word); {
-			case errors.Is(err, ErrMissing):
-				if note := fmt.Sprint(t.Name, ": ", err); !slices.Contains(r.Skipped, note) {
-					r.Skipped = append(r.Skipped, note)
-				}
-			case err != nil:
-				return nil, err
-			case slices.ContainsFunc(tunnels, func(o Tunnel) bool { return o.Name == t.Name }):
-				return nil, fmt.Errorf("two tunnels are named %s", t.Name)
-			default:
-				tunnels = append(tunnels, t)
+		for _, note := range skipped {
+			if !slices.Contains(r.Skipped, note) {
+				r.Skipped = append(r.Skipped, note)
 			}
 		}
 		for seed := range uint64(c.Seeds) {

@@ -14,7 +14,6 @@ import (
 	"net/http"
 	"net/netip"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"time"
@@ -58,6 +57,7 @@ func (p *peer) validate() error {
 type peerRun struct {
 	*peer
 	rig      *rig
+	scenario Scenario
 	settings settings
 	pems     map[string][]byte
 }
@@ -68,8 +68,8 @@ func (p *peer) setUp(ctx context.Context, c testbed.NetworkConfig, s Scenario) (
 		return nil, err
 	}
 	ctx, stop := context.WithCancel(ctx)
-	run := &peerRun{peer: p}
-	run.rig = &rig{Network: n, launch: run.launch, close: func() error { stop(); return n.Close() }}
+	run := &peerRun{peer: p, scenario: s}
+	run.rig = &rig{Network: n, prepare: run.prepare, close: func() error { stop(); return n.Close() }}
 	if err := run.startServers(ctx, c.Policy.LinkOf(c.Seed, c.Subscriber(1)), s); err != nil {
 		return nil, errors.Join(err, run.rig.close())
 	}
@@ -80,13 +80,11 @@ func (p *peer) setUp(ctx context.Context, c testbed.NetworkConfig, s Scenario) (
 func (r *peerRun) startServers(ctx context.Context, link middlebox.Link, s Scenario) (err error) {
 	var id [16]byte
 	rand.Read(id[:])
-	from := s.settle + s.idle
-	to := from + s.duration
 	r.settings = settings{
 		Listen: netip.MustParseAddrPort("127.0.0.1:1080"), Target: r.rig.Origin.Addr(),
 		Secret: fmt.Sprintf("%x-%x-%x-%x-%x", id[:4], id[4:6], id[6:8], id[8:10], id[10:]), ServerName: cmp.Or(s.serverName, "bench.test"),
-		Up: link.MeanRate(middlebox.Up, from, to), Down: link.MeanRate(middlebox.Down, from, to), Loss: link.Loss[middlebox.Down], RTT: link.RTT,
 	}
+	r.settings.describe(link, s)
 	if r.pems, err = selfSigned(r.settings.ServerName); err != nil {
 		return err
 	}
@@ -124,7 +122,9 @@ func (r *peerRun) startServers(ctx context.Context, link middlebox.Link, s Scena
 	}
 	var servers []*testbed.Process
 	for _, site := range sites {
-		server, err := r.spawn(site.Host, r.Server, site.Listen)
+		told := r.settings
+		told.Server = site.Listen
+		server, err := r.spawn(site.Host, r.Server, told)
 		if err != nil {
 			return err
 		}
@@ -139,9 +139,7 @@ func (r *peerRun) startServers(ctx context.Context, link middlebox.Link, s Scena
 }
 
 // spawn runs a command in a new folder that holds the peer's files.
-func (r *peerRun) spawn(h *testbed.Host, command []string, server netip.AddrPort) (*testbed.Process, error) {
-	s := r.settings
-	s.Server = server
+func (r *peerRun) spawn(h *testbed.Host, command []string, s settings) (*testbed.Process, error) {
 	dir := filepath.Join(r.rig.Dir, h.Name)
 	err := os.Mkdir(dir, 0o700)
 	for name, data := range r.pems {
@@ -151,7 +149,7 @@ func (r *peerRun) spawn(h *testbed.Host, command []string, server netip.AddrPort
 		text, expandErr := s.expand(text)
 		err = errors.Join(err, expandErr, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
 	}
-	cmd := exec.Command(command[0])
+	cmd := h.Command(command[0])
 	cmd.Dir = dir
 	for _, arg := range command[1:] {
 		arg, expandErr := s.expand(arg)
@@ -167,13 +165,17 @@ func (r *peerRun) spawn(h *testbed.Host, command []string, server netip.AddrPort
 	return p, err
 }
 
-func (r *peerRun) launch(ctx context.Context) (*client, error) {
+func (r *peerRun) prepare(context.Context) (starter, error) {
 	h, err := r.rig.AddSubscriber()
-	if err != nil {
-		return nil, err
-	}
+	return func(ctx context.Context) (*client, error) { return r.launch(ctx, h) }, err
+}
+
+func (r *peerRun) launch(ctx context.Context, h *testbed.Host) (*client, error) {
 	launched := time.Now()
-	p, err := r.spawn(h, r.Client, r.settings.Servers[0])
+	told := r.settings
+	told.Server = told.Servers[0]
+	told.describe(r.rig.Box.Link(h.Addr), r.scenario)
+	p, err := r.spawn(h, r.Client, told)
 	if err != nil {
 		return nil, err
 	}

@@ -168,6 +168,7 @@ func List() string {
 	for _, s := range Scenarios() {
 		rows = append(rows, []string{s.Name, s.Group, s.duration.String(), strings.Join(s.peers, " "), shorten(s.Network), s.About})
 	}
+	rows = append(rows, []string{People, "", peopleLength.String(), "", "a link for each user", mainJob + ", for each of --users"})
 	var out strings.Builder
 	writeTable(&out, rows)
 	return out.String()

@@ -16,9 +16,21 @@ type rig struct {
 	*testbed.Network
 	// ends are the processes at either end of the tunnel, and relays those between.
 	ends, relays []*testbed.Process
-	// launch starts a client with no past, on a new subscriber's host.
-	launch func(context.Context) (*client, error)
-	close  func() error
+	// prepare makes a new subscriber's host, for a client with no past.
+	prepare func(context.Context) (starter, error)
+	close   func() error
+}
+
+// A starter starts a client on the host that was made for it.
+type starter func(context.Context) (*client, error)
+
+// launch starts a client with no past, on a new subscriber's host.
+func (r *rig) launch(ctx context.Context) (*client, error) {
+	start, err := r.prepare(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return start(ctx)
 }
 
 // A client is a tunnel's client whose port is open.
@@ -52,7 +64,7 @@ func (t Tunnel) setUp(ctx context.Context, c testbed.NetworkConfig, s Scenario) 
 		}
 		return err
 	}
-	overTCP := c.Policy.BlockUDP || s.searched
+	overTCP := c.Policy.BlockUDP || s.searched || s.mixedUDP
 	for _, n := range bed.Relays {
 		r.relays = append(r.relays, n.Process)
 		if overTCP && t.helpers != nowhere {
@@ -61,7 +73,7 @@ func (t Tunnel) setUp(ctx context.Context, c testbed.NetworkConfig, s Scenario) 
 			}
 		}
 	}
-	r.launch = func(ctx context.Context) (*client, error) {
+	r.prepare = func(ctx context.Context) (starter, error) {
 		c, err := bed.DefineClient(ctx)
 		if err != nil {
 			return nil, err
@@ -71,12 +83,14 @@ func (t Tunnel) setUp(ctx context.Context, c testbed.NetworkConfig, s Scenario) 
 				return nil, err
 			}
 		}
-		launched := time.Now()
-		if err := c.Start(); err != nil {
-			return nil, err
-		}
-		r.ends = append(r.ends, c.Process)
-		return &client{c.User(), launched, c.Kill}, c.Ready(ctx)
+		return func(ctx context.Context) (*client, error) {
+			launched := time.Now()
+			if err := c.Start(); err != nil {
+				return nil, err
+			}
+			r.ends = append(r.ends, c.Process)
+			return &client{c.User(), launched, c.Kill}, c.Ready(ctx)
+		}, nil
 	}
 	if s.searched {
 		if err := r.search(ctx, bed); err != nil {

@@ -28,6 +28,7 @@ type Scenario struct {
 	serverName string        // of every relay; each makes one up if it is empty
 	cdn        *cdn.Habits   // of a proxy before every relay
 	searched   bool          // see names.go
+	mixedUDP   bool          // it is blocked for some subscribers
 	newcomer   bool          // the mix starts with the client, which does nothing first
 	cold       bool          // time new clients' first fetches instead of playing mix
 	rival      rival

@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"larchway.example/larchway/internal/lab/middlebox"
 )
 
 // settings is what a peer's commands and files may name, as ${name}.
@@ -28,6 +30,15 @@ type settings struct {
 	Up, Down float64 // bit/s; 0 is no limit
 	Loss     float64 // downwards
 	RTT      time.Duration
+}
+
+// describe sets what a peer is told about its link, as that is during a scenario's load.
+func (s *settings) describe(link middlebox.Link, during Scenario) {
+	from := during.settle + during.idle
+	to := from + during.duration
+	s.Up = link.MeanRate(middlebox.Up, from, to)
+	s.Down = link.MeanRate(middlebox.Down, from, to)
+	s.Loss, s.RTT = link.Loss[middlebox.Down], link.RTT
 }
 
 var placeholder = regexp.MustCompile(`\$\{[^}]*\}`)

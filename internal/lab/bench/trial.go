@@ -70,7 +70,7 @@ func (t *Trial) run(ctx context.Context, dir string) (err error) {
 	if t.policy, err = middlebox.Parse(s.Network); err != nil {
 		return err
 	}
-	config := testbed.NetworkConfig{Policy: t.policy, Seed: t.Seed, Relays: s.relays, Dir: dir}
+	config := testbed.NetworkConfig{Policy: t.policy, Seed: t.Seed, Relays: s.relays, Dir: dir, Phones: t.tunnel.onPhone}
 	began := make(chan time.Time, 1)
 	config.OnEvent = func(e middlebox.Event) {
 		if e.Event == middlebox.EventStart {

@@ -21,6 +21,7 @@ type Tunnel struct {
 	binary  string // of a Larchway; empty for this very program
 	peer    *peer  // nil for a Larchway
 	helpers privilege
+	onPhone bool // see testbed.NetworkConfig.Phones
 }
 
 // Self is the name of this very program as a contestant.
@@ -56,6 +57,7 @@ func FindTunnel(word string) (t Tunnel, err error) {
 	base, suffix, _ := strings.Cut(name, "+")
 	helpers, known := privileges[suffix]
 	t.helpers = helpers
+	t.onPhone = helpers != atBothEnds
 	switch {
 	case base == Self && known && !isBuild:
 		t.Name = name
