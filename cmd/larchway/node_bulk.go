@@ -17,6 +17,7 @@ import (
 
 	"larchway.example/larchway/internal/base/textfile"
 	"larchway.example/larchway/internal/cli"
+	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/fleet/kit"
 )
@@ -162,5 +163,9 @@ func parseNodeLine(words []string) (authority.NodeSpec, error) {
 	if err := errors.Join(flags.Set("addr", flags.Arg(2)), checkOnce()); err != nil {
 		return authority.NodeSpec{}, err
 	}
-	return newNodeSpec(flags, flags.Arg(0), strings.ToLower(flags.Arg(1)))
+	spec, err := newNodeSpec(flags, flags.Arg(0), strings.ToLower(flags.Arg(1)))
+	if err == nil && spec.Role == fleet.RoleRelay && !flags.Changed("hide-from-scans") {
+		spec.Settings.HideFromScans = !spec.Settings.OwnCertificate()
+	}
+	return spec, err
 }

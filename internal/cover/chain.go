@@ -17,6 +17,8 @@ import (
 
 const day = 24 * time.Hour
 
+func pick[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choices))] }
+
 // A schedule is a series of evenly spaced instants, which needs nothing stored.
 type schedule struct{ period, offset time.Duration }
 
@@ -29,17 +31,21 @@ func (s schedule) latest(now time.Time) time.Time {
 	return now.Add(-s.offset - time.Hour).Truncate(s.period).Add(s.offset)
 }
 
-// madeUpChain returns a leaf, an issuer and a root that are valid at now, like those of a
-// firm's own authority. Together they are as long as a public authority's ECDSA chain,
-// which anyone on the path can see. The seed sets their names, dates and optional fields.
+// madeUpChain returns a leaf, an issuer and a root that are valid at now, like those of a firm's own
+// authority. Together they are as long as a public authority's ECDSA chain, which anyone on the path can see.
+// Like such a chain it ends in a root that an older one has signed, since no server sends a root that signs itself.
+// The seed sets their names, dates and optional fields.
 // They are the same bytes after a restart, and the leaf's successors have the same key.
 func madeUpChain(seed identity.Seed, name string, now time.Time) (tls.Certificate, error) {
 	stream := seed.Stream("certificate")
-	var rootSeed, issuerSeed identity.Seed
+	var rootSeed, issuerSeed, olderSeed identity.Seed
 	_, _ = stream.Read(rootSeed[:])
 	_, _ = stream.Read(issuerSeed[:])
+	_, _ = stream.Read(olderSeed[:])
 	r := rand.New(stream)
 	root, issuer, leaf := madeUpFields(r, rootSeed.Name(), name)
+	older := &x509.Certificate{Subject: root.Subject}
+	older.Subject.CommonName += pick(r, " 1", " G1", " R1", " X1", " A")
 
 	// Certificates follow each other at half their life, so each outlasts those that it signs.
 	lives := []int{pick(r, 90, 180, 365, 366, 397, 730, 825), pick(r, 1825, 1826, 3650), pick(r, 7300, 7305, 9125)}
@@ -55,7 +61,7 @@ func madeUpChain(seed identity.Seed, name string, now time.Time) (tls.Certificat
 	for _, link := range []struct {
 		subject, signer       *x509.Certificate
 		subjectKey, signerKey identity.Seed
-	}{{leaf, issuer, seed, issuerSeed}, {issuer, root, issuerSeed, rootSeed}, {root, root, rootSeed, rootSeed}} {
+	}{{leaf, issuer, seed, issuerSeed}, {issuer, root, issuerSeed, rootSeed}, {root, older, rootSeed, olderSeed}} {
 		// With no source of randomness, the signature is that of RFC 6979.
 		der, err := x509.CreateCertificate(nil, link.subject, link.signer, link.subjectKey.Key().Public(), link.signerKey.Key())
 		if err != nil {

@@ -20,8 +20,11 @@ func openContent(config Config) (http.Handler, error) {
 	case config.Proxy != "":
 		return newProxy(config.Proxy)
 	}
-	return asFileServer(madeUpSite(config.Seed, config.Name)), nil
+	return http.HandlerFunc(emptySite), nil
 }
+
+// emptySite answers as Caddy does for a site that has no routes. Any page of our making could be searched for.
+func emptySite(http.ResponseWriter, *http.Request) {}
 
 // asFileServer has files answer as Caddy's file server does. It allows only
 // reading, and an error has no page, where Go's own would give the program away.

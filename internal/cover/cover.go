@@ -23,6 +23,10 @@ type Config struct {
 	// Name is the site's host name.
 	Name string
 
+	// OtherNames, if not nil, hides the site from scans. It then answers only to Name, to the names in its
+	// certificate, and to those in lower case for which this reports true.
+	OtherNames func(name string) bool
+
 	// Dir is a folder to serve, and Proxy the URL of a site to pass requests
 	// to. At most one may be set.
 	Dir, Proxy string
@@ -75,6 +79,8 @@ func (c Config) check() error {
 
 // A Site is content and a certificate, ready to be served.
 type Site struct {
+	name         string
+	otherNames   func(string) bool
 	content      http.Handler
 	certificates certificates // nil behind a proxy
 	shares       *share.Registry
@@ -94,7 +100,7 @@ func Open(config Config) (*Site, error) {
 	if err != nil {
 		return nil, err
 	}
-	site := &Site{content: content, shares: config.Shares}
+	site := &Site{name: config.Name, otherNames: config.OtherNames, content: content, shares: config.Shares}
 	if site.certificates, err = openCertificates(config); err != nil {
 		site.Close()
 		return nil, err

@@ -45,11 +45,10 @@ func TestDefaultsDifferBetweenRelays(t *testing.T) {
 	now, seen := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), map[string]bool{}
 	for i := range 200 {
 		seed := identity.Seed{1, byte(i)}
-		cert, page := leaf(t, seed, now), visit(t, Config{Seed: seed}, "/")
+		cert := leaf(t, seed, now)
 		for what, value := range map[string]any{
 			"name": seed.Name(), "subject": cert.Subject, "issuer": cert.Issuer, "serial": cert.SerialNumber,
 			"start": cert.NotBefore, "end": cert.NotAfter, "key": cert.RawSubjectPublicKeyInfo,
-			"page": strings.ReplaceAll(page.Body.String(), cert.DNSNames[0], ""), "etag": page.Header().Get("ETag"),
 		} {
 			key := fmt.Sprint(what, " ", value)
 			if seen[key] {
@@ -74,12 +73,6 @@ func TestDefaultCertificateIsStableValidAndPinned(t *testing.T) {
 		if !bytes.Equal(cert.Raw, leaf(t, seed, at.Add(time.Minute)).Raw) {
 			t.Error("a restart changed the certificate")
 		}
-	}
-}
-
-func TestNameStaysTextInThePage(t *testing.T) {
-	if page := visit(t, Config{Seed: identity.Seed{1}, Name: "<script>"}, "/").Body.String(); strings.Contains(page, "<script>") {
-		t.Error(page)
 	}
 }
 

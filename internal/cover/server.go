@@ -22,6 +22,7 @@ import (
 
 const (
 	// serverName is that of the common server which has the same TLS, HTTP and QUIC stacks.
+	// Only a hidden site gives it, since that server would not answer to every name.
 	serverName = "Caddy"
 
 	// headerTimeout covers a TLS handshake, or a request's headers.
@@ -47,6 +48,7 @@ type Server struct {
 	tcp       net.Listener
 	transport *quicgo.Transport
 	overTCP   *http.Server
+	redirects *http.Server
 	overUDP   *http3.Server
 	serving   sync.WaitGroup
 	visitors  *visitors
@@ -67,6 +69,8 @@ func (s *Site) Serve(tcp net.Listener, udp *quicgo.Transport, intercept Intercep
 			}
 			if udp != nil {
 				w.Header().Set("Alt-Svc", altSvc(r))
+			}
+			if s.Hidden() {
 				w.Header().Set("Server", serverName)
 			}
 			if intercept == nil || !intercept(w, r) {
@@ -87,6 +91,14 @@ func (s *Site) Serve(tcp net.Listener, udp *quicgo.Transport, intercept Intercep
 			}
 		},
 	}}
+	server.redirects = &http.Server{
+		Handler:           http.HandlerFunc(redirectToHTTPS),
+		ReadHeaderTimeout: headerTimeout,
+		MaxHeaderBytes:    maxHeader,
+		ErrorLog:          quiet,
+		ConnContext:       server.overTCP.ConnContext,
+		ConnState:         server.overTCP.ConnState,
+	}
 	if udp == nil {
 		server.serving.Go(func() { _ = server.overTCP.Serve(tcp) })
 	} else if err := server.serveTLS(); err != nil {
@@ -98,7 +110,7 @@ func (s *Site) Serve(tcp net.Listener, udp *quicgo.Transport, intercept Intercep
 
 func (s *Server) serveTLS() error {
 	tlsConfig := &tls.Config{
-		GetCertificate: s.site.certificates.get,
+		GetCertificate: s.site.certificate,
 		NextProtos:     []string{"h2", "http/1.1"},
 	}
 	s.overTCP.TLSConfig = tlsConfig.Clone()
@@ -196,6 +208,7 @@ func (s *Server) EndKeepAlives() { s.overTCP.SetKeepAlivesEnabled(false) }
 // Close stops the server at once. Hijacked connections are left to their owners.
 func (s *Server) Close() {
 	s.overTCP.Close()
+	s.redirects.Close()
 	s.tcp.Close()
 	if s.overUDP != nil {
 		s.overUDP.Close()

@@ -306,6 +306,9 @@ func (h *cellHost) open(node *nodefile.Node, p place) error {
 	config := h.relay.publicConfig(node, h.dir)
 	config.Addr, config.Public, config.Secret = p.Listen, p.Addr, secret
 	config.Site = cover.Config{Seed: seed, Name: seed.Name(), StateDir: h.dirOf(p), Log: h.relay.log}
+	if node.HideFromScans {
+		config.Site.OtherNames = h.relay.names.wasListed // the relay's own would link its addresses
+	}
 	if statefile.MakeDir(config.Site.StateDir) != nil {
 		config.Site.StateDir = "" // on a full disk, its logins are remembered only until a restart
 	}

@@ -103,7 +103,7 @@ func TestTLSCarrierThroughNginx(t *testing.T) {
 	nginx := program(t, "nginx")
 	certFile, keyFile, roots := certificateFiles(t)
 	for _, scheme := range []string{"http", "https"} {
-		relay := startRelay(t, func(c *Config) { c.Site.BehindProxy = scheme == "http" })
+		relay := startRelay(t, func(c *Config) { c.Site.BehindProxy, c.Site.Dir = scheme == "http", onePageSite(t) })
 		public := lease.For(t).Local()
 		config := writeFile(t, "nginx.conf", fmt.Appendf(nil, `
 			daemon off; master_process off; pid nginx.pid; events {}

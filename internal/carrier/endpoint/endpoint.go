@@ -2,8 +2,10 @@
 package endpoint
 
 import (
+	"cmp"
 	cryptotls "crypto/tls"
 	"errors"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/netip"
@@ -27,6 +29,8 @@ import (
 
 // DefaultMaxCarriers is the limit of a Config that names none.
 const DefaultMaxCarriers = 100_000
+
+const httpPort, httpsPort = 80, 443
 
 // maxReaders bounds the UDP sockets, each of which has a goroutine and buffers.
 const maxReaders = 8
@@ -126,7 +130,20 @@ func Listen(config Config, h carrier.ServerHandler) (*Server, error) {
 		return nil, err
 	}
 	s.web, s.closeWeb = web, sync.OnceFunc(web.Close)
+	if site.Hidden() && s.addr.Port() == httpsPort {
+		s.redirect(config)
+	}
 	return s, nil
+}
+
+// redirect opens the port for plain HTTP. Where another program has it, the machine looks ordinary already.
+func (s *Server) redirect(config Config) {
+	plain, err := config.Process.Sockets().Listen(netip.AddrPortFrom(config.tcpAddr().Addr(), httpPort).String())
+	if err != nil {
+		cmp.Or(config.Site.Log, slog.Default()).Info("the site has no redirect from plain HTTP", "error", err)
+		return
+	}
+	s.web.Redirect(plain)
 }
 
 // Fault is as cover.Site's.

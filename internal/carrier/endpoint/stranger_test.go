@@ -52,6 +52,11 @@ func startTwins(t *testing.T, config cover.Config) twins {
 	}
 }
 
+// onePageSite returns a folder with an index.
+func onePageSite(t *testing.T) string {
+	return filepath.Dir(writeFile(t, "index.html", []byte("<title>A site</title>")))
+}
+
 // compare checks that a visit to either twin sees the same, and that it includes want.
 func (w twins) compare(t *testing.T, want string, visit func(netip.AddrPort) string) {
 	t.Helper()
@@ -248,7 +253,7 @@ func output(path string, args ...string) string {
 }
 
 func TestCurlSeesOnlyTheSite(t *testing.T) {
-	curl, w := program(t, "curl"), startTwins(t, cover.Config{})
+	curl, w := program(t, "curl"), startTwins(t, cover.Config{Dir: onePageSite(t)})
 	for want, args := range map[string][]string{
 		"HTTP/2 200":   {"--http2", "https://site.example/"},
 		"HTTP/1.1 200": {"--http1.1", "--tls-max", "1.2", "https://site.example/"},

@@ -30,7 +30,10 @@ func (a *Authority) Weaknesses(s NodeSpec) (found []string) {
 		found = append(found, "its certificate is self-signed, which one visit shows. If the name is yours, add --acme or --cert-file.")
 	}
 	if s.Settings.SiteDir == "" && s.Settings.SiteProxy == "" {
-		found = append(found, "its site is one generated page, of a family that can be recognised. Add --site-dir or --site-proxy.")
+		found = append(found, "its site is empty. Add --site-dir or --site-proxy.")
+	}
+	if !s.Settings.HideFromScans && !s.Settings.OwnCertificate() {
+		found = append(found, "it shows its certificate to any visitor, so a scan of addresses can find it. Add --hide-from-scans.")
 	}
 	if s.Addr.Port() != 443 {
 		found = append(found, fmt.Sprintf("browsers seldom use port %d. Use 443.", s.Addr.Port()))

@@ -50,6 +50,8 @@ type WatchConfig struct {
 	// OnRecord, if not nil, gets the relay's own record and settings whenever either
 	// is later than that in its file. The settings may be nil.
 	OnRecord func(own, settings *fleet.Record)
+	// OnServerNames, if not nil, gets the operator's list of server names whenever an exit has another.
+	OnServerNames func([]string)
 	// Cells may be nil.
 	Cells CellHost
 }
@@ -75,8 +77,9 @@ type Watcher struct {
 	noteHeard func()
 	delivered chan struct{}
 
-	mu    sync.Mutex // held for each callback, and guards what follows
-	lines [lines]line
+	mu          sync.Mutex // held for each callback, and guards what follows
+	lines       [lines]line
+	namesDigest uint32 // of the last list of server names
 }
 
 // A line is a relay's series of calls to one exit.
@@ -335,6 +338,9 @@ func (w *Watcher) learnHeld(claims [][]byte) error {
 func (w *Watcher) announce(ctx context.Context, client *Client, in *announcement) (announceReply, error) {
 	w.mu.Lock()
 	in.Load, in.Serials = w.config.Load().With(w.ledger), w.parcelStore.carried()
+	if w.config.OnServerNames != nil {
+		in.ServerNames = new(w.namesDigest)
+	}
 	w.mu.Unlock()
 	in.Load.Told, in.Tally, in.Parcels = w.told(), w.parcelStore.lastTally(), w.parcelStore.sum()
 	if w.config.Place != nil {
@@ -360,6 +366,7 @@ func (w *Watcher) take(i int, out announceReply, err error) error {
 		w.parcelStore.carry(out.Serials)
 		w.parcelStore.keepTally(out.Tally)
 		w.lines[i].unseen = out.Unseen
+		w.takeServerNamesLocked(out.ServerNames)
 	}
 	if len(out.Cells) > 0 && w.config.Cells != nil {
 		w.config.Cells.Order(out.Cells)

@@ -48,8 +48,11 @@ type Settings struct {
 	ACMEServer  string // "" means Let's Encrypt
 	ACMERoots   string // a PEM file; "" means the system's
 	BehindProxy bool
-	MoveHook    string // a program
-	MovesPerDay int    // 0 means DefaultMovesPerDay
+	// HideFromScans keeps a scan of addresses from listing the relay. It is off for a node that is added by hand, since it takes
+	// port 80, and refuses a monitor or a CDN that asks by address. "setup" and "node bulk" turn it on; see journal/hiding-from-scans.md.
+	HideFromScans bool   `json:",omitempty"`
+	MoveHook      string // a program
+	MovesPerDay   int    // 0 means DefaultMovesPerDay
 	// CellAddresses is how many more addresses the relay holds at a time, each known to one cell of accounts. They keep
 	// honest users served when the censor holds accounts. It is zero by default, since addresses cost money and need the
 	// accounts service. Set it wherever strangers can get accounts; see journal/cells.md.
@@ -92,8 +95,8 @@ func (s *Settings) Flags(role fleet.Role) *pflag.FlagSet {
 		return f
 	}
 	f.Var(countValue(&s.MaxCarriers, 1), "max-carriers", "refuse new carriers beyond this many")
-	f.StringVar(&s.SiteDir, "site-dir", s.SiteDir, "folder to serve as the relay's web site, in place of a generated one")
-	f.Var(urlValue(&s.SiteProxy), "site-proxy", "URL of a real site to serve through the relay, in place of a generated one")
+	f.StringVar(&s.SiteDir, "site-dir", s.SiteDir, "folder to serve as the relay's web site, in place of an empty one")
+	f.Var(urlValue(&s.SiteProxy), "site-proxy", "URL of a real site to serve through the relay, in place of an empty one")
 	f.StringVar(&s.CertFile, "cert-file", s.CertFile, "PEM certificate chain for the server name, in place of a generated one")
 	f.StringVar(&s.KeyFile, "key-file", s.KeyFile, "PEM private key for cert-file")
 	f.BoolVar(&s.ACME, "acme", s.ACME, "get and renew a certificate for the server name by ACME, accepting the issuer's terms")
@@ -101,6 +104,7 @@ func (s *Settings) Flags(role fleet.Role) *pflag.FlagSet {
 	f.Var(urlValue(&s.ACMEServer), "acme-server", "ACME directory URL, if not Let's Encrypt's")
 	f.StringVar(&s.ACMERoots, "acme-roots", s.ACMERoots, "PEM roots to trust for acme-server, if not the system's")
 	f.BoolVar(&s.BehindProxy, "behind-proxy", s.BehindProxy, "a reverse proxy or CDN ends TLS at the public address; serve plain HTTP on listen")
+	f.BoolVar(&s.HideFromScans, "hide-from-scans", s.HideFromScans, "refuse visitors who do not know a server name that clients use, and redirect port 80, as a common web server does")
 	f.StringVar(&s.MoveHook, "move-hook", s.MoveHook, "program that gets a burned relay a new address and prints it, once the spares are used")
 	f.Var(countValue(&s.MovesPerDay, 0), "moves-per-day", fmt.Sprintf("most moves in a day, of which a quarter may come at once; 0 means %d", DefaultMovesPerDay))
 	f.Var(countValue(&s.CellAddresses, 0), "cell-addresses", "most further addresses to serve at a time, each of which the accounts service tells to one cell of accounts")

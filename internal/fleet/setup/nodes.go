@@ -148,6 +148,7 @@ func (s *Server) newNode(a *authority.Authority, role fleet.Role, port uint16, o
 			spec.Settings.Firewall, spec.Settings.OperatorFrom = true, *operators
 		}
 	}
+	spec.Settings.HideFromScans = role == fleet.RoleRelay
 	spec.Addr = netip.AddrPortFrom(s.Addr, port)
 	if others := s.otherAddrs(); others != nil {
 		spec.Machine = append([]netip.Addr{s.Addr}, others...)

@@ -1,0 +1,53 @@
+package cover
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+)
+
+// A hidden site shows a scan of addresses just what any Caddy server does: an alert for a hello
+// with a name that it does not serve, or with none, and a redirect on port 80.
+
+var errUnknownName = errors.New("no certificate for that name")
+
+// certificate returns the one for a hello. An error reaches the visitor as TLS's internal error, as Caddy's does.
+func (s *Site) certificate(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+	if s.Hidden() && !s.serves(strings.ToLower(hello.ServerName)) {
+		return nil, errUnknownName
+	}
+	return s.certificates.get(hello)
+}
+
+// Hidden reports whether the site answers only to its own names.
+func (s *Site) Hidden() bool { return s.otherNames != nil && s.certificates != nil }
+
+func (s *Site) serves(name string) bool {
+	if name == "" {
+		return net.ParseIP(s.name) != nil // a hello cannot name an address
+	}
+	if strings.EqualFold(name, s.name) || s.otherNames(name) {
+		return true
+	}
+	cert := s.Certificate()
+	return cert != nil && cert.Leaf != nil && cert.Leaf.VerifyHostname(name) == nil
+}
+
+// Redirect sends the visitors of a listener for plain HTTP on to the site, until the server is closed.
+func (s *Server) Redirect(plain net.Listener) {
+	s.serving.Go(func() { _ = s.redirects.Serve(plain) })
+}
+
+func redirectToHTTPS(w http.ResponseWriter, r *http.Request) {
+	host := (&url.URL{Host: r.Host}).Hostname()
+	if strings.Contains(host, ":") {
+		host = "[" + host + "]"
+	}
+	w.Header().Set("Connection", "close")
+	w.Header().Set("Location", "https://"+host+r.URL.RequestURI())
+	w.Header().Set("Server", serverName)
+	w.WriteHeader(http.StatusPermanentRedirect)
+}
