@@ -23,6 +23,7 @@ An entry is *current* if no later one overturns its decision or finding. Otherwi
 | The session | Subject | Status |
 |---|---|---|
 | [Four carriers or one](four-carriers-or-one.md) | What spares buy over one carrier that resumes | Current |
+| [Each path has traits and a sender](traits-and-senders.md) | How the session tells carriers apart, and what that costs | Current |
 | [Repair](repair.md) | Sending repair ahead of loss, and how much | Current |
 | [The slowest fetches](the-slowest-fetches.md) | Which users' repair failed, and why | Current |
 | [A newcomer's first seconds](first-seconds.md) | What sets the p99 of a crowd that has just arrived, and its floor | Current |
@@ -56,6 +57,7 @@ An entry is *current* if no later one overturns its decision or finding. Otherwi
 | [Address changes](address-changes.md) | Keeping the limit when a NAT moves flows unseen | Partly replaced by [The ledger](ledger.md) and [The budget](budget.md) |
 | [Ordinary requests](ordinary-requests.md) | How a carrier crosses a CDN that refuses WebSockets | Current |
 | [Searching for a name](searching-for-a-name.md) | Who tries which server name and hello, how the results travel, and what liars can do | Partly replaced by [Tips and liars](tips-and-liars.md) |
+| [Hiding relays from scans](hiding-from-scans.md) | What a visitor with no server name is shown | Current |
 | [The tail of the search for a name](the-tail-of-the-search.md) | Why the last clients find a name late | Current |
 | [Tips and liars](tips-and-liars.md) | Keeping a few accounts from hiding a name that works | Current |
 | [Two uplinks](two-uplinks.md) | Leaving one, returning to it, and keeping a carrier ready on the other | Current |
