@@ -28,7 +28,7 @@ func (w *Watcher) takeServerNamesLocked(list *serverNames) {
 	}
 	var names []string
 	for _, signed := range list.Signed {
-		if name, err := w.config.Node.Identity.Authority.VerifyServerName(signed); err == nil {
+		if name, err := w.config.Node.Authority.VerifyServerName(signed); err == nil {
 			names = append(names, name)
 		}
 	}
