@@ -38,6 +38,7 @@ The API used to take a second `reset` or `revoke_sub` with no key within a minut
 
 `TestEveryPaymentCountsOnceInRandomHistories` drives a real folder, two databases and an exit's ledger through 12 random steps. Each try succeeds, is cut off, is killed before or after it tells the exits, crosses others,
 or stays with its writer, and settings and pauses of 40 days come between. It runs 100 histories, or as many as `-histories` says. None of 10,000 ended wrong.
+Of 1,000, at least 20 end wrong if a repeat does not stamp its addition anew, and one if the carry has a single mark for both kinds of writer. Each of those has a test of its own too.
 
 A row with nothing but an expiry that is extended each month stays at 61 bytes. One that is extended every hour stays at 640.
 

@@ -77,6 +77,19 @@ func TestARepeatExtendsAnAccountWhoseNewExpiryAnEarlierRepeatHadNotHeardOf(t *te
 	d.contains("bob's expiry", d.run("user list"), "2091-01-31")
 }
 
+func TestARepeatFollowsANewExpiryOfWhichItHasNotHeard(t *testing.T) {
+	d := newDeskWithItsExitDown(t)
+	d.refuses("user set --name ada --extend 30d", "no exit has been told")
+	testkit.Check(t, os.CopyFS("shop", os.DirFS("net")))
+	shop := testkit.Must(authority.Open("shop"))
+	defer shop.Close()
+	testkit.Check(t, shop.Amend(testkit.Must(shop.FindUsers("ada")), func(a *fleet.Account) { a.Expires = time.Date(2092, 1, 1, 0, 0, 0, 0, time.UTC) }))
+	d.run("user set --name ada --extend 30d --offline")
+	testkit.Must(d.startExit("e1").Records().Add(testkit.Must(shop.Entries())...))
+	d.run("fleet sync")
+	d.contains("its expiry", d.run("user list"), "2092-01-31")
+}
+
 func TestTwoPaymentsThatBothFailCountAsTwo(t *testing.T) {
 	d := newDeskWithItsExitDown(t)
 	d.refuses("user set --name ada --extend 30d --key first", "no exit has been told")

@@ -2,7 +2,6 @@ package authority
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"time"
 
@@ -20,9 +19,6 @@ type Change struct {
 	Quota uint64
 }
 
-// ErrKeyReused is the result of a change whose key an account has for another.
-var ErrKeyReused = errors.New("this key was used for another change")
-
 // Apply makes a change, unless the account has it under the key already. It is stored under that key, so it
 // counts once even if writers that do not know of each other make it. A key is remembered for a day at least.
 func (a *Registrar) Apply(u User, change Change, key string) (made bool, err error) {
@@ -30,9 +26,11 @@ func (a *Registrar) Apply(u User, change Change, key string) (made bool, err err
 		row := tx.Row(entry.Accounts, uint64(u.ID))
 		for _, term := range []entry.Field{entry.Expires, entry.Quota} {
 			next := a.addition(term, change, key)
-			if past, found := row.Addition(next); found && past.Check != next.Check {
-				return fmt.Errorf("the account %q: %w", u.Name, ErrKeyReused)
-			} else if found {
+			past, found := row.Addition(next)
+			if found && past.Check != next.Check {
+				return fmt.Errorf("the account %q has had another change with this key", u.Name)
+			}
+			if found {
 				return nil
 			}
 		}

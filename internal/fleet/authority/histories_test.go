@@ -147,10 +147,12 @@ func (h *history) try(p *payment, f fate) {
 		h.tell(writer)
 	}
 	// A repeat with no key follows any setting. One with a key may find its first try, and leave that overruled.
-	if p.most = 1; p.key == "" {
+	p.most = 1
+	if p.key == "" {
 		p.least = 1
 	}
-	if p.paid = f.succeeds; !p.paid {
+	p.paid = f.succeeds
+	if !p.paid {
 		_ = at.End(errors.New(f.name))
 		return
 	}
@@ -234,6 +236,9 @@ func (h *history) check() {
 		if !h.expiryAt(a).Equal(got) {
 			h.Errorf("a writer has the expiry %s, and the exits %s", h.expiryAt(a), got)
 		}
+		if sumOf(h.T, a) != h.exits.Summary().Sum {
+			h.Error("a writer and the exits keep different entries")
+		}
 	}
 	rest := uint64(got.Unix() - h.expiry.Unix())
 	for _, p := range h.payments {
@@ -282,4 +287,26 @@ func TestEveryPaymentCountsOnceInRandomHistories(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnExtensionThatAnotherCopyKeptToItselfForAMonthCounts(t *testing.T) {
+	testkit.KnownIssue(t, `^only the late extension is missing$`, "an extension is lost if it stays in one copy of the folder for a month, while another copy extends the account twice")
+	synctest.Test(t, func(t *testing.T) {
+		first := newNetwork(t, 1)
+		ada := testkit.Must(first.Enrol("ada", fleet.Account{Expires: time.Unix(3e9, 0)}))
+		second := copyOf(t, first)
+		first.Level = true
+		testkit.Must(second.Apply(ada, Change{Seconds: 1}, "late"))
+		for _, seconds := range []uint64{10, 100} {
+			time.Sleep(31 * 24 * time.Hour)
+			testkit.Must(first.Apply(ada, Change{Seconds: seconds}, fmt.Sprint(seconds)))
+		}
+		switch added := atAnExit(first, second).Terms(ada.Account).Expires.Unix() - 3e9; added {
+		case 111:
+		case 110:
+			t.Error("only the late extension is missing")
+		default:
+			t.Errorf("extensions by 1, 10 and 100 s added %d", added)
+		}
+	})
 }
