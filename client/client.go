@@ -76,6 +76,9 @@ type Config struct {
 	SaveData bool
 	// Uplinks says how to use a machine that is on several networks at once.
 	Uplinks Uplinks
+	// VPNs names the PPP interfaces that are VPNs, such as L2TP's, which Linux does not tell
+	// from a DSL line's. While the machine prefers one of them, no other uplink is used.
+	VPNs []string
 	// MemoryLimit bounds, in bytes, what streams buffer beyond 16 KiB each way.
 	// They use more than the default only while the link is fast and long enough to
 	// need it: 256 MiB serves 500 Mbit/s at heavy loss. The default suits a phone.
@@ -137,7 +140,7 @@ func New(config Config) (*Client, error) {
 		pool:    budget.NewPool(config.MemoryLimit),
 		events:  eventQueue{deliver: config.OnEvent},
 		done:    make(chan struct{}),
-		uplinks: uplink.Finder{Control: config.Control, LocalAddr: config.LocalAddr, DialResolver: config.DialResolver, Several: config.Uplinks != UplinksPreferred},
+		uplinks: uplink.Finder{VPNs: config.VPNs, Control: config.Control, LocalAddr: config.LocalAddr, DialResolver: config.DialResolver, Several: config.Uplinks != UplinksPreferred},
 		clock:   uptime.NewClock(),
 		invites: map[string]bool{invite.String(): true},
 		conns:   make(map[*Conn]struct{}),

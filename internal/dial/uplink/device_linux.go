@@ -3,7 +3,6 @@ package uplink
 import (
 	"bufio"
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"io"
 	"net"
@@ -20,7 +19,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"larchway.example/larchway/internal/dial"
-	"larchway.example/larchway/internal/sys/dnsstub"
 )
 
 // The netlink library notes the byte order at its first use, and two goroutines must not race to do that.
@@ -30,14 +28,14 @@ var routeTable = "/proc/net/route"
 
 // The columns of routeTable.
 const (
-	deviceColumn, destinationColumn, gatewayColumn = 0, 1, 2
-	metricColumn, maskColumn                       = 6, 7
+	deviceColumn, destinationColumn = 0, 1
+	metricColumn, maskColumn        = 6, 7
 )
 
 // defaultUplinks returns the interfaces that have an IPv4 default route, the preferred
 // first. It returns none if that one is a tunnel, since the user then wants no other.
 // Of the rest, it leaves out tunnels and links that have no signal. It returns none unless at least that many have a route.
-func defaultUplinks(least int) (uplinks []dial.Route) {
+func (f *Finder) defaultUplinks(least int) (uplinks []dial.Route) {
 	table, err := os.Open(routeTable)
 	if err != nil {
 		return nil
@@ -49,7 +47,7 @@ func defaultUplinks(least int) (uplinks []dial.Route) {
 	}
 	for i, name := range devices {
 		link, err := netlink.LinkByName(name)
-		if err != nil || isTunnel(link, func() bool { return hasHostRoute(slices.Concat(devices[:i], devices[i+1:])) }) {
+		if err != nil || f.isTunnel(link) {
 			if i == 0 {
 				return nil
 			}
@@ -82,60 +80,31 @@ func sourceOn(device *net.Interface) (source netip.Addr) {
 	return source
 }
 
-// isTunnel reports whether a link runs over another uplink. PPP serves both DSL lines and VPNs,
-// but only a VPN needs a route to its server that goes round it. Other programs add such routes too.
-func isTunnel(link netlink.Link, routedRound func() bool) bool {
+// isTunnel reports whether a link runs over another uplink. PPP serves both lines and VPNs, so it is a line unless the owner says otherwise.
+func (f *Finder) isTunnel(link netlink.Link) bool {
+	if slices.Contains(f.VPNs, link.Attrs().Name) {
+		return true
+	}
 	switch link.Attrs().EncapType {
 	case "ether":
 		return slices.Contains([]string{"tuntap", "vxlan", "geneve", "gretap", "ip6gretap"}, link.Type())
 	case "ppp":
-		return routedRound() && !isModem(link) && !isAllPPPoE()
+		return false
 	}
 	return !slices.Contains([]string{"device", "rmnet", "wwan"}, link.Type()) // modems that carry bare IP packets
 }
 
-func hasHostRoute(devices []string) bool {
-	table, err := os.Open(routeTable)
-	if err != nil {
-		return true
+// PPPLine returns the preferred uplink, if that is a PPP link which is taken for a line and another uplink could take its place.
+func (f *Finder) PPPLine() (name string) {
+	uplinks := f.defaultUplinks(2)
+	if len(uplinks) < 2 {
+		return ""
 	}
-	defer table.Close()
-	return listsHostRoute(table, devices, nameServers()...)
-}
-
-// upstreamFiles list the servers behind systemd-resolved, NetworkManager's forwarder and OpenWrt's.
-var upstreamFiles = []string{dnsstub.ResolvedUplinks, "/run/NetworkManager/no-stub-resolv.conf", "/tmp/resolv.conf.d/resolv.conf.auto"}
-
-// nameServers trusts a file in /tmp only if it is root's.
-func nameServers() []netip.AddrPort {
-	servers := dnsstub.System().Servers
-	for _, path := range upstreamFiles {
-		var file unix.Stat_t
-		if unix.Stat(path, &file) == nil && (file.Uid == 0 || !strings.HasPrefix(path, "/tmp/")) {
-			servers = append(servers, dnsstub.ReadFile(path).Servers...)
-		}
+	link, err := netlink.LinkByName(uplinks[0].Device)
+	if err != nil || link.Attrs().EncapType != "ppp" {
+		return ""
 	}
-	return servers
-}
-
-// listsHostRoute reports whether some single host, other than a name server, is reached through a gateway
-// on one of the devices. It assumes so of a table that would take too long to read.
-func listsHostRoute(table io.Reader, devices []string, nameServers ...netip.AddrPort) bool {
-	const mostLines = 20_000
-	lines := bufio.NewScanner(table)
-	for n := 0; lines.Scan(); n++ {
-		f := strings.Fields(lines.Text())
-		toHost := len(f) > maskColumn && f[maskColumn] == "FFFFFFFF" && f[gatewayColumn] != "00000000" && slices.Contains(devices, f[deviceColumn])
-		if n == mostLines || toHost && !slices.Contains(nameServers, netip.AddrPortFrom(addressIn(f[destinationColumn]), dnsstub.Port)) {
-			return true
-		}
-	}
-	return false
-}
-
-func addressIn(column string) netip.Addr {
-	n, _ := strconv.ParseUint(column, 16, 32)
-	return netip.AddrFrom4([4]byte(binary.NativeEndian.AppendUint32(nil, uint32(n))))
+	return uplinks[0].Device
 }
 
 // firstRoutes returns the routes to 0.0.0.0, which the kernel lists first. The rest can take seconds to read.
@@ -176,7 +145,7 @@ const portHold = 30 * time.Second
 // HoldPort keeps the port of a UDP socket that is about to be closed, if its uplink has lost its route. The kernel
 // would otherwise answer the relay by another uplink, from an address for which that gateway may not even answer ARP.
 func (f *Finder) HoldPort(socket syscall.RawConn, source netip.Addr) {
-	if !f.Several || !source.Is4() || slices.ContainsFunc(defaultUplinks(1), func(r dial.Route) bool { return r.Source == source }) {
+	if !f.Several || !source.Is4() || slices.ContainsFunc(f.defaultUplinks(1), func(r dial.Route) bool { return r.Source == source }) {
 		return
 	}
 	_ = socket.Control(func(fd uintptr) {

@@ -11,7 +11,10 @@ import (
 )
 
 // Other systems move the default route by themselves when an uplink leads nowhere.
-func defaultUplinks(int) []dial.Route { return nil }
+func (*Finder) defaultUplinks(int) []dial.Route { return nil }
+
+// PPPLine is always empty on this system.
+func (*Finder) PPPLine() string { return "" }
 
 func bindToDevice(syscall.RawConn, string) error { return errors.ErrUnsupported }
 

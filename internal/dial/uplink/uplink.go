@@ -33,6 +33,8 @@ type Finder struct {
 	NoPrefix time.Time
 	// Several says that the machine has had more than one uplink, or is expected to.
 	Several bool
+	// VPNs names the interfaces that are tunnels, though they do not look it. No dial goes round one.
+	VPNs []string
 
 	askedOn    netip.Prefix // the machine's IPv6 subnet, for which those two hold
 	unanswered int          // dials through the NAT64, counted towards doubtAfter
@@ -51,7 +53,7 @@ func (f *Finder) Routes(addrs []netip.Addr) (routes map[netip.Addr][]dial.Route,
 		}
 		return routes, false
 	}
-	reached, others := false, defaultUplinks(2)
+	reached, others := false, f.defaultUplinks(2)
 	f.Several = f.Several || len(others) > 1
 	for _, addr := range addrs {
 		source, err := f.source(addr)
@@ -127,7 +129,7 @@ func noRoute(err error) bool {
 // several uplinks that is its own, so that it goes on working when the system comes to prefer another.
 func (f *Finder) bind(r dial.Route) dial.Route {
 	if f.Several && r.Device == "" && r.Source.Is4() {
-		if all := defaultUplinks(1); len(all) > 0 && all[0].Source == r.Source && !sharesNetwork(all[0], all[1:]) {
+		if all := f.defaultUplinks(1); len(all) > 0 && all[0].Source == r.Source && !sharesNetwork(all[0], all[1:]) {
 			return all[0]
 		}
 	}
