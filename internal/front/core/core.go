@@ -130,7 +130,7 @@ func (c *Core) Network() front.Network {
 var (
 	errStandIn    = errors.New("that is a stand-in, which means nothing outside the tunnel")
 	errOwnMachine = errors.New("a guest cannot reach this machine's own services through the client")
-	errNear       = errors.New("a guest must reach a private host by address, so that this machine's firewall can decide")
+	errNear       = errors.New("a guest must reach a private host by address, so that this machine's firewall can decide; give that address a direct rule")
 )
 
 // permit checks where a name has led. The client dials from this machine,
@@ -142,7 +142,7 @@ func (c *Core) permit(ctx context.Context, to dest.Addr, addr netip.Addr) error 
 	case device.ForGuest(ctx) && c.names.Bypass.IsOwn(addr):
 		return errOwnMachine
 	case device.ForGuest(ctx) && c.names.LANs != nil && to.Name == "" && c.names.LANs.IsNear(addr),
-		device.ForGuest(ctx) && to.Name != "" && c.names.KeepsFromGuests(to.Name, addr):
+		device.ForGuest(ctx) && to.Name != "" && c.names.KeepsFromGuests(addr):
 		return cmp.Or(c.router.Permit(ctx, to, addr), errNear)
 	}
 	return c.router.Permit(ctx, to, addr)

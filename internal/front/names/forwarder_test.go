@@ -294,7 +294,7 @@ func TestAnUpstreamThatIsAStandInIsNotAskedOutside(t *testing.T) {
 }
 
 func TestARecursiveResolverIsToldOfARootServer(t *testing.T) {
-	testkit.KnownIssue(t, `^the answer is RCodeNotImplemented`, "with --tun, a resolver that starts from the root servers finds no name")
+	testkit.KnownIssue(t, `^the answer is RCodeNotImplemented, with \[\]$`, "with --tun, a resolver that starts from the root servers finds no name")
 	var m dnsmessage.Message
 	priming := dnsmessage.Message{Questions: []dnsmessage.Question{{Name: dnsmessage.MustNewName("."), Type: dnsmessage.TypeNS, Class: dnsmessage.ClassINET}}}
 	testkit.Check(t, m.Unpack(replyTo(t, new(Resolver), testkit.Must(priming.Pack()), router, false)))

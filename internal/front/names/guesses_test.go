@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/front/rules"
 )
 
 // visited returns a resolver that has given out so many stand-ins, in an order that is the same in each run, and the last of them.
@@ -53,12 +54,34 @@ func TestAGuestCannotFindTheSitesThatOthersVisit(t *testing.T) {
 	})
 }
 
+
+// afterBrowsing returns a router whose own forwarder has looked up as many sites as it can remember.
+func afterBrowsing(t *testing.T, ruleText string) *Resolver {
+	r := ruled(t, rules.Tunnel, ruleText)
+	r.Bypass, r.LANs, r.Exit = &machine{}, nowhere{}, &internet{hosts: "*"}
+	r.standIns.place.stored.Seed[0] = 1
+	for i := range maxNames {
+		meaning(t, r, fmt.Sprint(i, ".test"))
+	}
+	return r
+}
+
 func TestAGuestsFirstGuessesFindNoSite(t *testing.T) {
-	testkit.KnownIssue(t, `sites were found`, "with --tun, a guest that guesses stand-in addresses reaches a few of the sites that others have looked up")
 	synctest.Test(t, func(t *testing.T) {
-		r, _ := visited(maxNames)
-		if found := scan(r, 1<<16); found > 0 {
+		if found := scan(afterBrowsing(t, ""), 1<<16); found > 0 {
 			t.Errorf("%d sites were found", found)
+		}
+	})
+}
+
+func TestAGuestsFirstGuessesFindNoSiteThatHasARule(t *testing.T) {
+	testkit.KnownIssue(t, `^a few sites were found`, "with --tun, a guest that guesses stand-in addresses reaches a few of the sites that have a rule, or were looked up in an outage")
+	synctest.Test(t, func(t *testing.T) {
+		const ceiling = 60
+		if found := scan(afterBrowsing(t, "tunnel test"), 1<<16); found > ceiling {
+			t.Errorf("the ration does not hold: %d sites", found)
+		} else if found > 0 {
+			t.Errorf("a few sites were found: %d", found)
 		}
 	})
 }
@@ -194,12 +217,18 @@ func TestFormerAddressesHelpNoGuestToGuess(t *testing.T) {
 }
 
 func TestAGuestWithManyOldAddressesStillReachesNewOnes(t *testing.T) {
-	testkit.KnownIssue(t, `it was refused`, "with --tun, a guest that tries over 32 stand-ins of which the client has no record is refused others for a while")
-	r, site := visited(1)
-	for i := range 40 {
-		r.AdmitsGuest("tcp", host(0), netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 19, byte(i), 0}), 443))
-	}
-	if !r.AdmitsGuest("tcp", host(0), site) {
-		t.Error("it was refused")
-	}
+	testkit.KnownIssue(t, `^it was refused for a while`, "with --tun, a guest that tries over 32 stand-ins of which the client has no record is refused others for a while")
+	synctest.Test(t, func(t *testing.T) {
+		r, site := visited(1)
+		for i := range 40 {
+			r.AdmitsGuest("tcp", host(0), netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 19, byte(i), 0}), 443))
+		}
+		if !r.AdmitsGuest("tcp", host(0), site) {
+			t.Error("it was refused for a while")
+		}
+		time.Sleep(2 * guessEvery)
+		if !r.AdmitsGuest("tcp", host(0), site) {
+			t.Error("the refusal lasts")
+		}
+	})
 }

@@ -40,7 +40,7 @@ type Resolver struct {
 	// RealAddresses has the exit look up every name that would otherwise get a stand-in. A UDP
 	// socket then shows one port to a server that it knows by two names, whatever they are. It is
 	// off because the first connection to each name then waits a round trip longer. Turn it on for a
-	// program that compares addresses or passes them on. See journal/one-resolver.md.
+	// program that compares addresses or passes them on. A machine with guests always does so. See journal/one-resolver.md.
 	RealAddresses bool
 
 	// Settings returns the search list and the servers of the system's resolver, as they are now.

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/net/publicsuffix"
-
 	"larchway.example/larchway/internal/base/dest"
 	"larchway.example/larchway/internal/front/rules"
 )
@@ -21,8 +19,10 @@ const (
 	spareEarly, keptNear = 8, 256
 )
 
+func (r *Resolver) hasGuests() bool { return r.LANs != nil && r.LANs.HasGuests() }
+
 func (r *Resolver) mayBeNear(name string) bool {
-	return r.LANs != nil && r.LANs.HasGuests() && r.Rules.MatchSearched(dest.Addr{Name: name}) == rules.Direct
+	return r.hasGuests() && r.Rules.MatchSearched(dest.Addr{Name: name}) == rules.Direct
 }
 
 func (r *Resolver) hasEarlyPlace(name string) bool {
@@ -85,15 +85,8 @@ func (r *Resolver) isReachedByAddress(addr netip.Addr) bool {
 	return action == rules.Direct && isPrivate(addr) || r.LANs.IsNear(addr)
 }
 
-// KeepsFromGuests reports whether the client must not dial an address of a direct name for a guest, which would get past the machine's
-// firewall. A private host whose address leads to the exit has no other way, so it is dialled if the user has chosen its name.
-func (r *Resolver) KeepsFromGuests(name string, addr netip.Addr) bool {
-	return r.LANs != nil && (r.isReachedByAddress(addr) || !isPublic(addr) && r.mayBeAnybodys(name))
-}
-
-// mayBeAnybodys reports whether a name is a public one whose rule, if it has one, does not say who owns it. A guest can give such a name any address.
-func (r *Resolver) mayBeAnybodys(name string) bool {
-	suffix, _ := publicsuffix.PublicSuffix(name)
-	isForSale := hasTopLevelDomain(name) && !isLocal(name) && !slices.Contains(reservedDomains, suffix)
-	return isForSale && len(r.Rules.DomainOf(name)) <= len(suffix)
+// KeepsFromGuests reports whether the client must not dial an address of a direct name for a guest, which would get past
+// the machine's firewall. A guest reaches such a host by its address, which needs a route of its own or a direct rule.
+func (r *Resolver) KeepsFromGuests(addr netip.Addr) bool {
+	return r.LANs != nil && (!isPublic(addr) || r.LANs.IsNear(addr))
 }

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"golang.org/x/net/dns/dnsmessage"
 
@@ -26,6 +27,10 @@ func expectLocalHostInALongBurst(t *testing.T, name string, known bool) {
 		if got := meaning(t, r, name); got != "192.0.2.1" {
 			t.Errorf("it is at %s", got)
 		}
+		time.Sleep(longWait + time.Second)
+		if got := meaning(t, r, name); got != "192.0.2.1" {
+			t.Errorf("after the burst, it is still at %s", got)
+		}
 	})
 }
 
@@ -34,7 +39,7 @@ func TestAKnownLocalHostGetsItsAddressInAnyBurst(t *testing.T) {
 }
 
 func TestANewLocalHostGetsItsAddressInAnyBurst(t *testing.T) {
-	testkit.KnownIssue(t, `it is at nas`, "while a router looks up 24 direct names, a guest that is the first to look up a local host is refused a connection to it")
+	testkit.KnownIssue(t, `^it is at nas\.test$`, "while a router looks up 24 direct names, a guest that is the first to look up a local host is refused a connection to it")
 	expectLocalHostInALongBurst(t, "nas.test", false)
 }
 
@@ -78,20 +83,17 @@ func TestAStrayPrivateRecordHidesNoPublicOne(t *testing.T) {
 	}
 }
 
-func TestOnlyAChosenNameLeadsAGuestToAPrivateHost(t *testing.T) {
-	for rule, kept := range map[string]bool{
-		"ir": true, "co.ir": true, "duckdns.org": true,
-		"office.ir": false, "mine.duckdns.org": false, "lan": false, "corp": false, "internal": false, "home.arpa": false,
-	} {
-		r := ruled(t, rules.Tunnel, "direct "+rule)
-		r.LANs = nowhere{}
-		if r.KeepsFromGuests("host."+rule, netip.MustParseAddr("10.0.0.1")) != kept || r.KeepsFromGuests("host."+rule, netip.MustParseAddr("192.0.2.1")) {
-			t.Errorf("the rule for %s is misread", rule)
-		}
-	}
-}
 
 func TestAHostWithALocalNameGetsItsAddressInAnyBurst(t *testing.T) {
 	expectLocalHostInALongBurst(t, "nas.corp", false)
 	expectLocalHostInALongBurst(t, "nas.home.arpa", false)
+}
+
+func TestNoNameLeadsAGuestToAPrivateHost(t *testing.T) {
+	r := &Resolver{LANs: nowhere{}}
+	for addr, kept := range map[string]bool{"10.0.0.1": true, "100.64.0.1": true, "169.254.7.1": true, "fd00::1": true, "192.0.2.1": false} {
+		if r.KeepsFromGuests(netip.MustParseAddr(addr)) != kept {
+			t.Errorf("%s is kept from guests: %v", addr, !kept)
+		}
+	}
 }

@@ -43,9 +43,12 @@ func (t *standIns) lastDatagram(name string) time.Time {
 
 // prefersAddress reports whether a tunnelled name should have its real address. An exit keeps a name
 // and an address on different ports, so one keeps its stand-in while a socket may be using that.
+//
+// Guests could guess a stand-in, and they keep one through the machine's reboot. Their
+// queries look like the machine's own if a forwarder passes them on, so all are treated alike.
 func (r *Resolver) prefersAddress(name string) bool {
 	if last := r.standIns.lastDatagram(name); !last.IsZero() {
 		return time.Since(last) >= socketLasts
 	}
-	return r.RealAddresses || callServer.MatchString(name)
+	return r.RealAddresses || r.hasGuests() || callServer.MatchString(name)
 }

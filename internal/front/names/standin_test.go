@@ -237,9 +237,19 @@ func TestARestoredStateFolderRepeatsAStandInOnlyByChance(t *testing.T) {
 }
 
 func TestARestoredStateFolderRepeatsNoStandIn(t *testing.T) {
-	testkit.KnownIssue(t, `lead to another name`, "after a client's state folder is put back from a copy, a stand-in that a program kept can by chance lead to another site")
-	if n := repeatsAfterARestore(t, 8000); n > 0 {
+	testkit.KnownIssue(t, `lead to another name`, "after a client's state folder is put back from a copy, a stand-in that a guest kept, for a name with a rule or from an outage, can by chance lead to another site")
+	const ceiling = 2600
+	if n := repeatsAfterARestore(t, 8000); n > ceiling {
+		t.Errorf("%d repeats are more than chance", n)
+	} else if n > 0 {
 		t.Errorf("%d addresses now lead to another name", n)
+	}
+}
+
+func TestARouterGivesItsGuestsNothingThatARestoreCanRepeat(t *testing.T) {
+	r := &Resolver{LANs: nowhere{}, Exit: &internet{hosts: "*"}}
+	if got := meaning(t, r, "site.test"); got != "192.0.2.1" {
+		t.Errorf("the site has a stand-in for %s", got)
 	}
 }
 

@@ -259,13 +259,13 @@ func TestANameThatAnybodyCanHaveLeadsNoGuestPastTheFirewall(t *testing.T) {
 
 func TestAGuestReachesAPrivateHostThatARuleNames(t *testing.T) {
 	t.Parallel()
-	if !guestReachesModem(t, "wiki.office.ir", "192.168.100.1", false, "--direct", "office.ir") {
+	if !guestReachesModem(t, "wiki.office.ir", "192.168.100.1", false, "--direct", "office.ir", "--direct", "192.168.100.1") {
 		t.Error("the guest was refused")
 	}
 }
 
 func TestARuleForASiteLeadsNoGuestPastTheFirewall(t *testing.T) {
-	testkit.KnownIssue(t, `the guest passed the firewall`, "with --tun, a guest can pass the machine's firewall to a private host beyond the uplink, if a direct rule names that host's site")
+	t.Parallel()
 	if guestReachesModem(t, "wiki.office.ir", "192.168.100.1", true, "--direct", "office.ir") {
 		t.Error("the guest passed the firewall")
 	}
