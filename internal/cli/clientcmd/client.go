@@ -75,12 +75,14 @@ relink, the file or variable counts again only once its link has changed.`,
 	flags.StringArrayVar(&f.forwards, "forward", nil, "join a local port to a destination, as `LOCAL=HOST:PORT` (repeatable)")
 	f.ruleFlags.add(flags)
 	flags.BoolVar(&f.WholeDevice, "tun", false, "carry the whole device's traffic (Linux, as root)")
+	addLANFlag(cmd, &f.LANs, "with --tun, carry the hosts on this `INTERFACE` too, as a router's LAN or a hotspot, or trust it as the way to an office")
 	flags.BoolVar(&f.StayBlocked, "keep-kill-switch", false, "with --tun, leave the machine offline after a clean stop too")
 	flags.StringVar(&f.dns, "dns", "", "with --tun, give real addresses in place of stand-ins, from the resolver at `IP`, or from the exit's own if IP is \"exit\"")
 	flags.BoolVar(&f.HTTP3, "http3", false, "with --tun, let browsers use HTTP/3, which is much slower through the tunnel than TCP")
 	flags.StringVar(&f.localAddr, "local-addr", "", "dial relays from this `IP` address")
 	flags.BoolVar(&f.SaveData, "save-data", false, "use less data for chats and other trickles, which then wait longer on a lossy link")
 	flags.TextVar(&f.Uplinks, "uplinks", f.Uplinks, "on a machine with several networks, the `MODE`: \"preferred\" uses another only while the first fails, \"standby\" keeps a carrier ready on it, and \"both\" adds their rates")
+	flags.StringSliceVar(&f.VPNs, "vpn", nil, "take this PPP `INTERFACE` for a VPN, and use no other uplink while the machine prefers it (repeatable)")
 	flags.Uint16Var(&f.Buffer, "buffer", daemon.DefaultBuffer, "let streams buffer up to this many `MiB` on a fast link; 20 suits a small device")
 	return cmd
 }
@@ -113,6 +115,12 @@ func (f *clientFlags) run(ctx context.Context) error {
 func (f *clientFlags) read(args []string) (err error) {
 	if f.StayBlocked && !f.WholeDevice {
 		return errors.New("--keep-kill-switch needs --tun")
+	}
+	if f.LANs != nil && !f.WholeDevice {
+		return errors.New("--lan needs --tun; to share the proxy port, give --listen and a password")
+	}
+	if err := checkLANs(f.LANs); err != nil {
+		return err
 	}
 	if f.HTTP3 && !f.WholeDevice {
 		return errors.New("--http3 needs --tun; the proxy carries all UDP as it is")

@@ -63,3 +63,17 @@ func equal[T comparable](t *testing.T, what string, got, want T) {
 		t.Errorf("%s: got %v, want %v", what, got, want)
 	}
 }
+
+func TestABadLANIsRefusedBeforeAnythingChanges(t *testing.T) {
+	for args, want := range map[string]string{
+		"--lan br-lan":                      "--lan needs --tun",
+		"--tun --lan br-lan,192.168.1.0/24": `"192.168.1.0/24" is not the name of a network interface`,
+	} {
+		cmd := clientCommand()
+		testkit.Check(t, cmd.ParseFlags(append(strings.Fields(args), "--state", t.TempDir())))
+		cmd.SetContext(t.Context())
+		if err := cmd.RunE(cmd, []string{"no link"}); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %v", args, err)
+		}
+	}
+}

@@ -9,7 +9,8 @@ import (
 )
 
 func killSwitchCommand() *cobra.Command {
-	return &cobra.Command{
+	var lans routes.LANs
+	cmd := &cobra.Command{
 		Use:   "kill-switch [on|off]",
 		Short: "Show, set or lift the block on traffic outside the tunnel (Linux)",
 		Long: `While the kill switch is on, only the tunnel and the local network can be reached.
@@ -24,9 +25,12 @@ print "on" if all traffic is kept in, and "off" if not. Only root can check all 
 		ValidArgs: []string{"on", "off"},
 		Args:      cobra.MatchAll(cobra.MaximumNArgs(1), cobra.OnlyValidArgs),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := checkLANs(lans); err != nil {
+				return err
+			}
 			switch {
 			case len(args) > 0 && args[0] == "on":
-				return routes.Block()
+				return routes.Block(lans...)
 			case len(args) > 0:
 				return routes.Unblock()
 			}
@@ -42,4 +46,17 @@ print "on" if all traffic is kept in, and "off" if not. Only root can check all 
 			return nil
 		},
 	}
+	addLANFlag(cmd, &lans, "with on, let the hosts on this `INTERFACE` reach each other, as the client's --lan does")
+	return cmd
+}
+
+func addLANFlag(cmd *cobra.Command, lans *routes.LANs, usage string) {
+	cmd.Flags().StringSliceVar((*[]string)(lans), "lan", nil, usage+" (repeatable; * is a wildcard)")
+}
+
+func checkLANs(lans routes.LANs) error {
+	if err := lans.Check(); err != nil {
+		return fmt.Errorf("--lan: %w", err)
+	}
+	return nil
 }

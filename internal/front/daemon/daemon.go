@@ -15,6 +15,7 @@ import (
 
 	"larchway.example/larchway/client"
 	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/dial/uplink"
 	"larchway.example/larchway/internal/front"
 	"larchway.example/larchway/internal/front/core"
 	"larchway.example/larchway/internal/front/proxy"
@@ -38,6 +39,7 @@ type Config struct {
 	LocalAddr  netip.Addr
 	SaveData   bool
 	Uplinks    client.Uplinks
+	VPNs       []string
 	Buffer     uint16 // client.Config.MemoryLimit, in MiB
 
 	Listen   string
@@ -46,6 +48,7 @@ type Config struct {
 	Rules    *rules.Set
 
 	WholeDevice   bool
+	LANs          routes.LANs
 	StayBlocked   bool           // leave the kill switch on after a clean stop too
 	Unblock       string         // what a user types to turn the kill switch off
 	DNS           netip.AddrPort // see names.Resolver
@@ -77,7 +80,10 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 
-	clientConfig := client.Config{Invite: invite, StateDir: config.StateDir, LocalAddr: config.LocalAddr, SaveData: config.SaveData, Uplinks: config.Uplinks, MemoryLimit: int64(config.Buffer) << 20}
+	clientConfig := client.Config{Invite: invite, StateDir: config.StateDir, LocalAddr: config.LocalAddr, SaveData: config.SaveData, Uplinks: config.Uplinks, VPNs: config.VPNs, MemoryLimit: int64(config.Buffer) << 20}
+	if line := (&uplink.Finder{VPNs: config.VPNs}).PPPLine(); line != "" {
+		config.Log.Printf("%s is taken for a line, so other uplinks may be used too; if it is a VPN that must not be bypassed, give --vpn %[1]s", line)
+	}
 	var events *eventLog
 	if config.EventsFile != "" {
 		if events, err = openEventLog(ctx, config); err != nil {

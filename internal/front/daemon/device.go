@@ -48,7 +48,7 @@ func captureDevice(ctx context.Context, shared *core.Core, config Config, client
 }
 
 func (w *wholeDevice) OpenDevice() (fd, mtu int, err error) {
-	fd, guard, err := routes.Capture(device.MTU, w.config.Log)
+	fd, guard, err := routes.Capture(device.MTU, w.config.Log, w.config.LANs...)
 	if err == nil {
 		w.Guard = guard
 	}

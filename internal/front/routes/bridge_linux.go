@@ -8,7 +8,6 @@ import (
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
-	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 )
 
@@ -67,63 +66,17 @@ func (l layout) withBridgeChains(use func([]chain) error) error {
 }
 
 // rules let the hosts of the machine's own LAN reach each other, whatever their addresses. Its containers
-// and virtual machines may still ask no resolver there, as its own programs may not. Nor may they
-// reach public addresses until it is served, since it may be a second provider's network.
+// and virtual machines may still ask no resolver there, as its own programs may not.
 func (p port) rules(local string) (rules []rule) {
 	if p.lan != nil {
-		limits := local
-		if p.served {
-			limits = noLookUpsChain
-		}
 		for _, kind := range []string{containerKind, machineKind} {
-			rules = append(rules, jump(limits+" from a "+kind+" to "+p.name, limits, leavesBy(p.name), comesByKind(kind)))
+			rules = append(rules, jump(noLookUpsChain+" from a "+kind+" to "+p.name, noLookUpsChain, leavesBy(p.name), comesByKind(kind)))
 		}
 	}
 	for _, subnet := range p.lan {
-		rules = append(rules, accept(fmt.Sprintf(lanComment, subnet, p.name), leavesBy(p.name), frameGoesTo(subnet)))
+		rules = append(rules, accept(fmt.Sprint("to ", subnet, " by ", p.name), leavesBy(p.name), frameGoesTo(subnet)))
 	}
 	return append(rules, jump("by "+p.name, local, leavesBy(p.name)))
-}
-
-const lanComment = "to %s by %s"
-
-// lanAt returns the subnets of the downlinks that a port belongs to: its bridge, and the VLANs on that. With no uplink in
-// sight, such a link may be about to become it. It must then be served, or have been a LAN before the line dropped.
-func (l layout) lanAt(p port, links []netlink.Link) (lan []netip.Prefix, served bool) {
-	if l.uplinks == nil {
-		lan = formerLANAt(p.name)
-	}
-	for _, link := range links {
-		is := link.Attrs()
-		if isOnBridge := is.Index == p.bridge || is.ParentIndex == p.bridge && is.NetNsID < 0; isOnBridge && slices.Contains(l.uplinks, is.Name) {
-			return nil, false // a frame for any subnet could take the gateway
-		} else if !isOnBridge || l.uplinks == nil && !l.served[is.Name] {
-			continue
-		}
-		lan, served = append(lan, l.subnets[is.Name]...), served || l.served[is.Name]
-		for _, g := range l.publicGuests {
-			if g.link == is.Name {
-				lan = append(lan, g.subnet)
-			}
-		}
-	}
-	slices.SortFunc(lan, netip.Prefix.Compare)
-	return slices.Compact(lan), served
-}
-
-// formerLANAt returns the subnets that the firewall has for a port, perhaps from an earlier client.
-func formerLANAt(port string) (lan []netip.Prefix) {
-	for _, table := range []*nftables.Table{bridgeFirewall, bridgeHeld} {
-		rules, _ := new(nftables.Conn).GetRules(table, &nftables.Chain{Name: portsChain}) // a table that is gone knows none
-		for _, r := range rules {
-			var to, by string
-			_, _ = fmt.Sscanf(commentOf(r), lanComment, &to, &by)
-			if subnet, err := netip.ParsePrefix(to); err == nil && by == port {
-				lan = append(lan, subnet)
-			}
-		}
-	}
-	return lan
 }
 
 func (l layout) holdsBridged(c *nftables.Conn) bool {

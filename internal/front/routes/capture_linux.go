@@ -21,22 +21,23 @@ func Exempt(_, _ string, socket syscall.RawConn) error {
 	return errors.Join(cerr, err)
 }
 
-// Block turns the kill switch on, or mends it if it is on already.
-func Block() error {
-	wasOn := Blocked()
-	l, err := interfaces()
+// Block turns the kill switch on, or mends it if it is on already. The names are as in [LANs].
+func Block(lans ...string) error {
+	l, err := survey(lans, summarize)
+	if err != nil {
+		return err
+	}
+	wasRouted := l.routes.keepsIn()
 	_, noClient := netlink.LinkByName(Device)
 	if noClient != nil {
 		l.defaults = nil // nobody would keep them up to date, and the fence does their job
 	}
-	if err == nil {
-		_, err = block(l, "")
-	}
+	_, err = block(l, "")
 	if err == nil && noClient != nil {
 		err = eachFamily(func(f family) error { return f.fencePrivate(true) })
 	}
-	if err == nil && !wasOn {
-		_ = eachFamily(family.forgetForwarded) // the switch is on all the same
+	if err == nil {
+		_ = l.forgetForwarded(wasRouted) // the switch is on all the same
 	}
 	return err
 }
@@ -44,7 +45,7 @@ func Block() error {
 // block takes and returns what raiseFirewall does.
 func block(l layout, filterWas string) (string, error) {
 	filterWas, err := raiseFirewall(l, filterWas)
-	if err = errors.Join(err, eachFamily(func(f family) error { return errors.Join(f.routeToGuests(l.shortcuts()), f.block(l.routes)) })); err != nil {
+	if err = errors.Join(err, eachFamily(func(f family) error { return errors.Join(f.routeToGuests(l.publicGuests), f.block(l.routes)) })); err != nil {
 		err = explain("turning on the kill switch", err)
 	}
 	return filterWas, err
@@ -80,8 +81,8 @@ func Blocked() bool {
 // user must know about that.
 func InForce() (on bool, caveat string) {
 	var c nftables.Conn
-	l, err := interfaces() // without them, nothing more is known than without bridges
-	routed := err == nil && eachFamily(func(f family) error { return f.check(l.routes) }) == nil
+	l, err := survey(nil, summarize) // without them, nothing more is known than without bridges
+	routed := err == nil && l.routes.keepsIn()
 	keepsIn := func(t *nftables.Table) bool { return holds(&c, t, fixedChains()) || holds(&c, t, formerChains()) }
 	_, err = c.ListTablesOfFamily(firewall.Family)
 	switch {
@@ -91,8 +92,6 @@ func InForce() (on bool, caveat string) {
 		return false, "its routing rules have been changed; checking its firewall needs root"
 	case (keepsIn(firewall) || keepsIn(held)) && l.holdsBridged(&c):
 		return true, ""
-	case routed && holds(&c, firewall, earlierChains()):
-		return true, `an earlier release turned it on, and its firewall does not cover containers; restart the client, or run "kill-switch on"`
 	case Blocked():
 		return false, `another program has removed a part of it, and the rest may still block some traffic; run "kill-switch on" or "kill-switch off"`
 	}
@@ -108,8 +107,8 @@ func explain(doing string, err error) error {
 
 // Capture makes the device, turns the kill switch on, and sends the host's traffic
 // to the device. The guard keeps it so, and logs what it cannot do. Closing fd
-// removes the device and leaves the host blocked, and so may an error.
-func Capture(mtu int, logger *log.Logger) (fd int, guard *Guard, err error) {
+// removes the device and leaves the host blocked, and so may an error. The names are as in [LANs].
+func Capture(mtu int, logger *log.Logger, lans ...string) (fd int, guard *Guard, err error) {
 	fd, err = create()
 	if errors.Is(err, unix.EBUSY) {
 		return 0, nil, fmt.Errorf("%s exists already: only one client can carry the whole device", Device)
@@ -117,7 +116,7 @@ func Capture(mtu int, logger *log.Logger) (fd int, guard *Guard, err error) {
 	if err != nil {
 		return 0, nil, explain("whole-device mode", err)
 	}
-	guard = &Guard{mtu: mtu, log: logger}
+	guard = &Guard{mtu: mtu, lans: lans, log: logger}
 	if err = guard.start(fd); err != nil {
 		return 0, nil, errors.Join(err, guard.Close(), unix.Close(fd))
 	}

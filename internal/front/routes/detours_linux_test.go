@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"os/exec"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -63,7 +64,7 @@ func TestASiteThatAnotherRuleRoutesIsNotNear(t *testing.T) {
 }
 
 func TestAPrivateSubnetThatIsRoutedByMarkIsReached(t *testing.T) {
-	testkit.KnownIssue(t, `^exit status 1|^with a mark.*10\.5\.0\.1`, "with --tun, a private subnet is dropped if a mark sends it to a default route by the usual gateway")
+	testkit.KnownIssue(t, `^exit status 1$|^with a mark, a datagram for 10\.5\.0\.1:80 left: false`, "with --tun, a private subnet is dropped if a mark sends it to a default route by the usual gateway")
 	if !isolate(t) {
 		return
 	}
@@ -102,13 +103,13 @@ func TestAFirewallThatSetsHopLimitsMakesTheMachineNoGuest(t *testing.T) {
 }
 
 func TestARuleAheadOfAllOursCutsNobodyOff(t *testing.T) {
-	testkit.KnownIssue(t, `^exit status 1|192\.0\.2\.1 from|^cache$`, "with --tun, a rule that sends guests to another default route cuts them off if its priority is under 89, or a rule after it refuses them")
+	testkit.KnownIssue(t, cutOff, "with --tun, a rule that sends guests to another default route cuts them off if its priority is under 89")
 	if !isolate(t) {
 		return
 	}
 	ip(t, "rule add pref 10 from 192.168.7.0/24 lookup main")
 	capture(t)
-	expectByDevice(t, "192.0.2.1 from 192.168.7.2")
+	expectNotCutOff(t)
 }
 
 func TestAProhibitionHoldsBesideARuleAheadOfAllOurs(t *testing.T) {
@@ -130,12 +131,28 @@ func TestAProhibitionHoldsBesideARuleAheadOfAllOurs(t *testing.T) {
 }
 
 func TestGuestsWhoseRuleHasALastResortAreNotCutOff(t *testing.T) {
-	testkit.KnownIssue(t, `^exit status 1|192\.0\.2\.1 from|^cache$`, "with --tun, a rule that sends guests to another default route cuts them off if a rule after it refuses them")
+	testkit.KnownIssue(t, cutOff, "with --tun, a rule that sends guests to another default route cuts them off if a rule after it refuses them")
 	if !isolate(t) {
 		return
 	}
 	ip(t, "rule add pref 200 from 192.168.7.0/24 lookup main")
 	ip(t, "rule add pref 201 from 192.168.7.0/24 prohibit")
 	capture(t)
-	expectByDevice(t, "192.0.2.1 from 192.168.7.2")
+	expectNotCutOff(t)
+}
+
+const cutOff = `^exit status 1$|^the subnet is cut off$`
+
+// expectNotCutOff fails in other words if the subnet's packets leak, or if the rest of the machine suffers too.
+func expectNotCutOff(t *testing.T) {
+	out, _ := exec.Command("ip", "route", "get", "192.0.2.1", "from", "192.168.7.2").Output() // no route is a cut too
+	if strings.Contains(string(out), Device) {
+		return
+	}
+	t.Error("the subnet is cut off")
+	fromTheSubnet := net.Dialer{LocalAddr: &net.UDPAddr{IP: net.ParseIP("192.168.7.2")}}
+	expect(t, "from the subnet", false, fromTheSubnet, "192.0.2.1:443")
+	expect(t, "from the subnet", true, fromTheSubnet, local[0])
+	expect(t, "as a carrier", true, exempt, "192.0.2.1:443")
+	expectByDevice(t, "192.0.2.1")
 }

@@ -20,6 +20,9 @@
 // kernel lets those ignore routes. systemd-resolved's are such. It also covers
 // what the machine forwards for its guests, such as containers.
 //
+// The machine's owner names its [LANs]. Hosts there, and its containers, are its guests. Every other link is
+// an uplink. The function plan works that out from a snapshot of the machine.
+//
 // While the client runs, a [Guard] puts back whatever is removed from either.
 //
 // The client's own sockets carry the mark, and pass both. No existing route or

@@ -51,11 +51,6 @@ func alwaysOut() []rule {
 	}
 }
 
-// earlierChains is how the second release's firewall looks, whose rules have no comments.
-func earlierChains() []chain {
-	return []chain{filter("output", nftables.ChainHookOutput, nftables.ChainPolicyDrop, make([]rule, 22))}
-}
-
 // waysOut are the rules for the machine's packets and for its guests' alike.
 func waysOut() []rule {
 	rules := append([]rule{accept("the tunnel", leavesBy(Device))}, noLookUps()...)
@@ -104,7 +99,7 @@ func (l layout) chains() []chain {
 	for _, name := range l.bridges { // br_netfilter shows this hook what a bridge only switches
 		links.rules = append(links.rules, accept("within "+name, comesBy(name), leavesBy(name)))
 	}
-	return slices.Concat([]chain{links, l.guestsChain(), l.servedChain(), l.advertisedChain()}, fixedChains(), l.strayChains(), l.reroutedChains(), countingChains(l))
+	return slices.Concat([]chain{links, l.guestsChain()}, fixedChains(), l.strayChains(), l.reroutedChains(), countingChains(l))
 }
 
 // raiseFirewall makes the firewall as it should be.

@@ -54,13 +54,26 @@ func isKeptIn(to net.IP) bool {
 	return errors.Is(err, unix.EHOSTUNREACH)
 }
 
-// forgetForwarded ends the flows between guests and the Internet from before the kill
-// switch. A router may have offloaded them, and then they pass no route and no firewall.
-func (f family) forgetForwarded() error {
+// forgetForwarded ends the forwarded flows that the kill switch would not let begin. A router may have
+// offloaded them, and then they pass no route and no firewall until the kernel forgets them.
+//
+// If the switch's routes were whole already, a flow with no NAT is taken for one of an earlier device, which prodStranded needs.
+func (l layout) forgetForwarded(wasRouted bool) error {
 	own := OwnSubnets()
-	return f.forgetFlows(func(flow *netlink.ConntrackFlow) bool {
-		from, to := flow.Forward.SrcIP, flow.Reverse.SrcIP
-		return !isAmong(own, from) && !isAmong(own, to) && (isKeptIn(to) || isKeptIn(from))
+	isOutside := func(ip net.IP) bool { return !l.mayBeNear(addrOf(ip)) || isKeptIn(ip) }
+	return eachFamily(func(f family) error {
+		return f.forgetFlows(func(flow *netlink.ConntrackFlow) bool {
+			from, to := flow.Forward.SrcIP, flow.Reverse.SrcIP
+			if isAmong(own, from) || isAmong(own, to) {
+				return false
+			}
+			hasNAT := !flow.Reverse.DstIP.Equal(from) || !flow.Forward.DstIP.Equal(to)
+			if wasRouted && !hasNAT {
+				return false
+			}
+			asksNames := flow.Reverse.SrcPort == dnsPort || flow.Reverse.SrcPort == dnsOverTLSPort
+			return asksNames || isOutside(to) || isOutside(from)
+		})
 	})
 }
 

@@ -25,8 +25,9 @@ const (
 // A Guard keeps the kill switch and the device's routes in place, whatever other
 // programs do to them.
 type Guard struct {
-	mtu int
-	log *log.Logger
+	mtu  int
+	lans LANs
+	log  *log.Logger
 
 	routes    summaryCache
 	held      *heldTable // nil if the kernel has no such thing
@@ -34,7 +35,7 @@ type Guard struct {
 	resolved  resolvedSteering
 	refusals  refusals
 	former    formerSubnets
-	solicited solicitations
+	advised   []string // the layout's advice, as last logged
 	latest    atomic.Pointer[layout]
 
 	changed chan struct{}
@@ -48,7 +49,7 @@ type Guard struct {
 func (g *Guard) start(fd int) error {
 	ctx, stop := context.WithCancel(context.Background())
 	g.stop, g.changed, g.former = stop, make(chan struct{}, 1), formerSubnets{}
-	g.checked, g.solicited = make(chan struct{}, 1), solicitations{}
+	g.checked = make(chan struct{}, 1)
 	if err := errors.Join(
 		g.listen(unix.NETLINK_NETFILTER, unix.NFNLGRP_NFTABLES),
 		g.listen(unix.NETLINK_ROUTE, unix.RTNLGRP_LINK, unix.RTNLGRP_IPV4_NETCONF, unix.RTNLGRP_IPV6_NETCONF,
@@ -56,17 +57,15 @@ func (g *Guard) start(fd int) error {
 	); err != nil {
 		return explain("watching the kill switch", err)
 	}
-	wasOn := Blocked()
-	l, err := interfaces()
-	if err == nil {
-		err = g.block(l)
-	}
+	l, err := survey(g.lans, summarize)
 	if err != nil {
 		return err
 	}
-	if !wasOn {
-		g.report(eachFamily(family.forgetForwarded))
+	wasRouted := l.routes.keepsIn()
+	if err := g.block(l); err != nil {
+		return err
 	}
+	g.report(l.forgetForwarded(wasRouted))
 	g.report(eachFamily(family.abortStranded))
 	g.report(g.hold(l))
 	g.report(eachFamily(func(f family) error { return f.forgetFlows(isLookUp) }))
@@ -75,6 +74,7 @@ func (g *Guard) start(fd int) error {
 	}
 	g.report(eachFamily(func(f family) error { return f.prodStranded(fd) }))
 	emptyForwarders()
+	g.advise(l)
 	g.running.Go(func() { g.followRoutes(ctx) })
 	g.running.Go(func() { g.watch(ctx) })
 	return nil
@@ -84,6 +84,16 @@ func (g *Guard) report(err error) {
 	if err != nil {
 		g.log.Print(err)
 	}
+}
+
+// advise logs each piece of advice once, for as long as it holds.
+func (g *Guard) advise(l layout) {
+	for _, advice := range l.advice {
+		if !slices.Contains(g.advised, advice) {
+			g.log.Print(advice)
+		}
+	}
+	g.advised = l.advice
 }
 
 // listen turns the kernel's announcements into signals on g.changed.
@@ -192,14 +202,10 @@ func (g *Guard) watch(ctx context.Context) {
 		case <-tick.C:
 		}
 		notify(g.checked)
-		l, err := layoutBy(g.routes.get, servedLinks())
+		l, err := survey(g.lans, g.routes.get)
 		if err == nil {
 			err = errors.Join(g.block(l), g.steer(l))
-			for _, lan := range g.solicited.due(l.possibleLANs) {
-				_ = solicit(lan.own.Addr()) // the next advertisement comes all the same
-				g.signal()
-				time.AfterFunc(answerWait, g.signal)
-			}
+			g.advise(l)
 		}
 		if err == nil {
 			last = ""
@@ -223,7 +229,7 @@ func (g *Guard) Close() (err error) {
 	g.running.Wait()
 	if g.held != nil {
 		// The lasting table may have gone this moment, and the note in it.
-		l, failed := interfaces()
+		l, failed := survey(g.lans, summarize)
 		if failed == nil {
 			failed = g.block(l)
 		}

@@ -137,23 +137,6 @@ func TestOnMeansThatNothingGetsOut(t *testing.T) {
 	}
 }
 
-func TestAnEarlierReleasesKillSwitchIsOn(t *testing.T) {
-	if !isolate(t) {
-		return
-	}
-	var c nftables.Conn
-	output := earlierChains()[0]
-	output.Table = c.AddTable(firewall)
-	c.AddChain(&output.Chain)
-	for range output.rules {
-		c.AddRule(&nftables.Rule{Table: firewall, Chain: &output.Chain, Exprs: accept("", isMarked()).exprs})
-	}
-	testkit.Check(t, errors.Join(c.Flush(), eachFamily(func(f family) error { return f.block(new(summary)) })))
-	if on, caveat := InForce(); !on || !strings.Contains(caveat, "containers") {
-		t.Errorf("it is on: %v (%s)", on, caveat)
-	}
-}
-
 // attach makes a host behind one of our interfaces, whose subnet is 172.20.n.0/24.
 func attach(t *testing.T, name string, n int) *netns.Namespace {
 	ns := testkit.Must(netns.New())
@@ -163,6 +146,12 @@ func attach(t *testing.T, name string, n int) *netns.Namespace {
 	ip(t, fmt.Sprintf("addr add 172.20.%d.1/24 dev %s", n, name))
 	testkit.Check(t, ns.IP("link set lo up\nlink set eth0 up\naddr add 172.20.%d.2/24 dev eth0\nroute add default via 172.20.%[1]d.1", n))
 	return ns
+}
+
+// leadOut gives a host a link of its own to the world, which tells it from a container.
+func leadOut(t *testing.T, host *netns.Namespace) *netns.Namespace {
+	testkit.Check(t, host.IP("link add internet up type veth"))
+	return host
 }
 
 func dialFrom(t *testing.T, ns *netns.Namespace, network, addr string) (c net.Conn) {
@@ -349,8 +338,8 @@ func (w *witness) Dial(ctx context.Context, to dest.Addr) (front.Stream, error) 
 }
 
 // serve runs a device. Closing what it returns is a crash.
-func serve(t *testing.T) (*witness, io.Closer) {
-	fd, guard, err := Capture(device.MTU, testLog)
+func serve(t *testing.T, lans ...string) (*witness, io.Closer) {
+	fd, guard, err := Capture(device.MTU, testLog, lans...)
 	testkit.Check(t, err)
 	w, dev := &witness{guests: make(chan bool, 10)}, testkit.Must(device.Open(fd))
 	go func() { _ = (&device.Server{Network: w, MTU: device.MTU}).Serve(t.Context(), dev) }()
@@ -392,7 +381,7 @@ func TestANetworkThatLeasedUsAnAddressHasNoGuests(t *testing.T) {
 	attach(t, "box", 1)
 	ip(t, "link add cafe up type veth")
 	ip(t, "addr add 10.9.0.7/24 dev cafe valid_lft 600 preferred_lft 600")
-	if l, err := interfaces(); err != nil || fmt.Sprint(l.uplinks) != "[lan cafe]" {
+	if l, err := interfaces(); err != nil || fmt.Sprint(l.uplinks) != "[wire lan veth0 cafe]" {
 		t.Errorf("the uplinks are %v, %v", l.uplinks, err)
 	}
 }
@@ -436,10 +425,10 @@ func TestARestartAbortsWhatACrashLeftWaitingInAGuest(t *testing.T) {
 	}
 }
 
-func restart(t *testing.T, client io.Closer) {
+func restart(t *testing.T, client io.Closer, lans ...string) {
 	testkit.Check(t, client.Close())
 	awaitNoDevice(t)
-	serve(t)
+	serve(t, lans...)
 }
 
 func TestARestartAbortsWhatACrashLeftWaiting(t *testing.T) {
@@ -491,7 +480,7 @@ func TestAGuestIsToldFromANeighbour(t *testing.T) {
 	_, crash := capture(t)
 	defer crash()
 	for addr, want := range map[string]bool{"172.17.0.2": true, "172.17.0.1": false, "192.168.7.1": false, "192.0.2.1": false, "fd07::1": false, "fe80::1%lan": false} {
-		if new(Guard).IsGuest(netip.MustParseAddr(addr)) != want {
+		if (&Guard{lans: LANs{"box"}}).IsGuest(netip.MustParseAddr(addr)) != want {
 			t.Errorf("%s is a guest: %v", addr, !want)
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -12,12 +11,10 @@ import (
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
-	"github.com/vishvananda/netlink"
 	"golang.org/x/net/dns/dnsmessage"
 
 	"larchway.example/larchway/internal/base/testkit"
 	ft "larchway.example/larchway/internal/front/fronttest"
-	"larchway.example/larchway/internal/lab/netns"
 	"larchway.example/larchway/internal/sys/dnsstub"
 )
 
@@ -26,18 +23,10 @@ func addOtherFirewall(t *testing.T, chains ...chain) {
 }
 
 func TestOnlyARoutersOwnPublicSubnetsAreReachedOutsideTheTunnel(t *testing.T) {
-	expectOnlyOwnSubnets(t, func() {
-		testkit.Check(t, Block())
-		advertise(t, "home", "2001:db8:1::")
-	})
-}
-
-// expectOnlyOwnSubnets calls speak before the client starts, to show that "home" is a LAN.
-func expectOnlyOwnSubnets(t *testing.T, speak func()) {
 	if !isolate(t) {
 		return
 	}
-	attachBoth(t, "home", 1, true)
+	leadOut(t, attachBoth(t, "home", 1, true))
 	for _, args := range []string{
 		"route add 2001:db8:1:10::/60 via fe80::99 dev home", "route add 3fff::/60 via fe80::99 dev home",
 		"link add cafe up type veth", "addr add 2001:db8:2::1/64 dev cafe nodad noprefixroute", "route add 2001:db8:2::/64 dev cafe proto ra",
@@ -48,8 +37,7 @@ func expectOnlyOwnSubnets(t *testing.T, speak func()) {
 		ip(t, args)
 	}
 	before := ip(t, "-6 rule")
-	speak()
-	_, crash := capture(t)
+	_, crash := capture(t, "home")
 	for query, want := range map[string]string{
 		"2001:db8:1::2": "home", "2001:db8:1::2 mark 1": "home", "2001:db8:1:10::2": "home",
 		"2001:db8:1::2 ipproto udp dport 53": Device, "3fff::2": Device, "2001:db8:2::2": Device, "198.51.100.2": Device, "198.18.0.2": Device,
@@ -58,8 +46,8 @@ func expectOnlyOwnSubnets(t *testing.T, speak func()) {
 			t.Errorf("%s should use %s: %v", query, want, strings.Fields(got))
 		}
 	}
-	if uplinks := testkit.Must(interfaces()).uplinks; fmt.Sprint(uplinks) != "[lan office hotel]" {
-		t.Errorf("the uplinks are %v", uplinks)
+	if guests := testkit.Must(interfaces("home")).downlinks; fmt.Sprint(guests) != "[home]" {
+		t.Errorf("the guests are on %v", guests)
 	}
 	ip(t, "route del 2001:db8:1:10::/60")
 	testkit.Eventually(t, "its rules go with it", func() bool { return !strings.Contains(ip(t, "-6 rule"), "/60") })
@@ -227,29 +215,12 @@ func TestARestartResetsAMasqueradedGuestsConnections(t *testing.T) {
 	}
 }
 
-func TestAFlowThatWasForwardedInTheClearIsForgotten(t *testing.T) {
-	if !isolate(t) {
-		return
-	}
-	site, c := listenIn(t, provider(t), ":5004"), listenIn(t, attach(t, "box", 1), ":0")
-	masquerade(t, leavesBy("wan"))
-	sendUntilHeard(t, c, outside[0], 5004, site)
-	sendUntilHeard(t, c, "172.20.9.2", 5004, site)
-	testkit.Check(t, Block())
-	flows := testkit.Must(whole(func() ([]*netlink.ConntrackFlow, error) {
-		return netlink.ConntrackTableList(netlink.ConntrackTable, syscall.AF_INET)
-	}))
-	if len(flows) == 0 || slices.ContainsFunc(flows, func(flow *netlink.ConntrackFlow) bool { return flow.Forward.DstIP.String() == outside[0] }) {
-		t.Errorf("the kernel has %v", flows)
-	}
-}
-
 func TestARoutersLANOutlastsItsLine(t *testing.T) {
 	if !isolate(t) {
 		return
 	}
 	phone, server := homeNetwork(t)
-	_, client := serve(t)
+	_, client := serve(t, "br0")
 	ip(t, "link del lan")
 	testkit.Check(t, client.Close()) // which mends once more
 	sendUntilHeard(t, listenIn(t, phone, ":0"), "172.20.2.2", dnsPort, listenIn(t, server, ":53"))
@@ -283,12 +254,11 @@ func TestARoutersLANIsWholeIfItStartsWithItsLineDown(t *testing.T) {
 	phone, server := homeNetwork(t)
 	testkit.Check(t, phone.IP("route replace default via 172.20.2.1"))
 	ip(t, "link set lan down")
-	_, client := serve(t)
+	serve(t, "br0")
 	c := listenIn(t, phone, ":0")
-	sendUntilHeard(t, c, "192.0.2.1", int(ft.ServeUDP(t, ft.EchoUDP)), c)
-	client.(crasher).guard.signal() // as its clock soon would
 	sendUntilHeard(t, c, "172.20.2.2", dnsPort, listenIn(t, server, ":53"))
 	sendUntilHeard(t, c, "2001:db8:aa::2", 8000, listenIn(t, server, ":8000"))
+	sendUntilHeard(t, c, "192.0.2.1", int(ft.ServeUDP(t, ft.EchoUDP)), c)
 }
 
 func TestAQuietLANOutlastsARestartWithTheLineDown(t *testing.T) {
@@ -296,9 +266,9 @@ func TestAQuietLANOutlastsARestartWithTheLineDown(t *testing.T) {
 		return
 	}
 	phone, server := homeNetwork(t)
-	_, client := serve(t)
+	_, client := serve(t, "br0")
 	ip(t, "link del lan")
-	restart(t, client)
+	restart(t, client, "br0")
 	sendUntilHeard(t, listenIn(t, phone, ":0"), "172.20.2.2", dnsPort, listenIn(t, server, ":53"))
 }
 
@@ -359,79 +329,8 @@ func TestASecondProvidersLinkWithAPrivateAddressIsNoLAN(t *testing.T) {
 	expectByDevice(t, "3fff::2")
 }
 
-// publicLink makes a link with 198.18.0.0/24, whose host has the machine for its router.
-func publicLink(t *testing.T) *netns.Namespace {
-	host := attach(t, "cable", 1)
-	ip(t, "addr flush dev cable")
-	ip(t, "addr add 198.18.0.1/24 dev cable")
-	testkit.Check(t, host.IP("addr flush dev eth0\naddr add 198.18.0.2/24 dev eth0\nroute replace default via 198.18.0.1"))
-	return host
-}
-
-func TestAPublicSubnetIsTunnelledUntilItsHostsAreSeenToBeGuests(t *testing.T) {
-	if !isolate(t) {
-		return
-	}
-	c := listenIn(t, publicLink(t), ":0")
-	_, client := serve(t)
-	site := dialFrom(t, nil, "tcp", fmt.Sprint("198.18.0.2:", ft.Serve(t, ft.Echo)))
-	ft.Send(t, site, "hello")
-	ft.Expect(t, site, "hello")
-
-	sendUntilHeard(t, c, "192.0.2.1", int(ft.ServeUDP(t, ft.EchoUDP)), c)
-	ip(t, "link add spare up type bridge") // so that the firewall is made anew
-	restart(t, client)
-	if got := testkit.Must(interfaces()).doubtful; len(got) != 1 || got[0].tunnelled {
-		t.Errorf("a connection to a guest would come back by the uplink: %v", got)
-	}
-}
-
-func TestOnlyRepliesTakeALinkThatMayBeAProviders(t *testing.T) {
-	if !isolate(t) {
-		return
-	}
-	host, own := listenIn(t, publicLink(t), ":5004"), listenIn(t, nil, "198.18.0.1:53")
-	serve(t)
-	sendUntilHeard(t, host, "198.18.0.1", dnsPort, own)
-	sendTo(listenIn(t, nil, "198.18.0.1:0"), "198.18.0.2", 5004, "secret")
-	if heard := sendUntilHeard(t, own, "198.18.0.2", 5004, host); heard != nil {
-		t.Errorf("it heard %q", heard)
-	}
-}
-
-func TestWhatAProviderRoutesToTheMachineMakesItsLinkNoLAN(t *testing.T) {
-	if !isolate(t) {
-		return
-	}
-	internet := publicLink(t)
-	testkit.Check(t, internet.IP("addr add %s dev eth0", outside[0]))
-	w, _ := serve(t)
-	scanner := listenIn(t, internet, outside[0]+":0")
-	testkit.Eventually(t, "a packet is forwarded", func() bool { sendTo(scanner, "192.0.2.1", 5004, "hello"); return len(w.guests) > 0 })
-	if served := servedLinks(); len(served) > 0 {
-		t.Errorf("%v are served", served)
-	}
-}
-
-func TestALANWithASecondRouterIsNoUplinkWhileTheLineIsDown(t *testing.T) {
-	expectNoUplinkAtASecondRouter(t, sendThrough)
-}
-
-func expectNoUplinkAtASecondRouter(t *testing.T, speak func(*testing.T, *netns.Namespace)) {
-	if !isolate(t) {
-		return
-	}
-	host := attachBoth(t, "home", 1, true)
-	ip(t, "route add 2001:db8:1:10::/60 via fe80::99 dev home")
-	serve(t)
-	speak(t, host)
-	awaitRoute(t, "2001:db8:1::2", "home")
-	ip(t, "link del lan")
-	testkit.Eventually(t, "there is no uplink", func() bool { return testkit.Must(interfaces()).uplinks == nil })
-}
-
 func TestAPrivateRouteThatComesAfterACrashIsTaken(t *testing.T) {
-	testkit.KnownIssue(t, `^exit status 1|^after a crash`, "after a crash, the kill switch drops traffic on a private route that is added later by the usual gateway")
+	testkit.KnownIssue(t, `^exit status 1$|^after a crash, a datagram for 10\.2\.0\.1:80 left: false`, "after a crash, the kill switch drops traffic on a private route that is added later by the usual gateway")
 	if !isolate(t) {
 		return
 	}
@@ -439,6 +338,10 @@ func TestAPrivateRouteThatComesAfterACrashIsTaken(t *testing.T) {
 	crash()
 	ip(t, "route add 10.2.0.0/16 via 192.168.7.1")
 	expect(t, "after a crash", true, plain, "10.2.0.1:80")
+	expect(t, "meanwhile", true, plain, local...)
+	awaitNoDevice(t)
+	capture(t)
+	expect(t, "after a restart", true, plain, "10.2.0.1:80")
 }
 
 // expectNoLANAtAProviderThatPosesAsAGuest gives the machine's private address on that link a lifetime.
@@ -446,12 +349,19 @@ func expectNoLANAtAProviderThatPosesAsAGuest(t *testing.T, lifetime string) {
 	if !isolate(t) {
 		return
 	}
-	c := listenIn(t, attachBoth(t, "modem", 1, true), ":0")
+	modem := leadOut(t, attachBoth(t, "modem", 1, true))
+	testkit.Check(t, modem.IP("addr add fd77::2/64 dev eth0 nodad"))
+	c := listenIn(t, modem, ":0")
 	ip(t, "-4 addr flush dev modem")
 	ip(t, fmt.Sprintf("addr add fd77::7/64 dev modem nodad valid_lft %s preferred_lft %[1]s", lifetime))
-	serve(t)
-	sendUntilHeard(t, c, "2001:db8::1", int(ft.ServeUDP(t, ft.EchoUDP)), c)
-	expectNoPublicGuests(t)
+	w, client := serve(t)
+	sendTo(c, "2001:db8::1", 5004, "a stranger")
+	sendUntilHeard(t, c, "fd77::7", 5004, listenIn(t, nil, ":5004")) // the first has arrived by then
+	awaitMend(t, client.(crasher).guard)
+	expectByDevice(t, "2001:db8:1::2")
+	if len(w.guests) > 0 {
+		t.Error("its packet entered the tunnel")
+	}
 }
 
 func TestAProviderCannotAnnounceThatItsLinkIsALAN(t *testing.T) {
@@ -459,7 +369,6 @@ func TestAProviderCannotAnnounceThatItsLinkIsALAN(t *testing.T) {
 }
 
 func TestAProviderCannotPoseAsAGuestOnALinkWithFixedAddresses(t *testing.T) {
-	testkit.KnownIssue(t, `^exit status 1|is reached in the clear`, "a second provider that sends through the machine, on a link with no default route and a fixed private address, has its IPv6 subnet taken for a LAN")
 	expectNoLANAtAProviderThatPosesAsAGuest(t, "forever")
 }
 

@@ -70,7 +70,7 @@ func TestAMarkStillLeadsToAnotherVPNsPrivateHosts(t *testing.T) {
 	ip(t, "route add default via 172.20.3.2 table 100")
 	ip(t, "rule add pref 1001 fwmark 1 table 100")
 	addOtherFirewall(t, marking(nftables.ChainHookOutput, false), masking(leavesBy("vpn")))
-	serve(t)
+	serve(t, "vpn")
 	program, host := listenIn(t, nil, "0.0.0.0:6310"), listenIn(t, office, "10.20.0.5:631")
 	sendUntilHeard(t, program, "10.20.0.5", 631, host)
 	sendUntilHeard(t, host, "172.20.3.1", 6310, program)
@@ -135,7 +135,6 @@ func TestAMarkSendsNoPrivatePacketToAProviderThatGaveAPublicAddress(t *testing.T
 }
 
 func TestAMarkSendsNoPrivatePacketToAProviderBehindAFixedPrivateAddress(t *testing.T) {
-	testkit.KnownIssue(t, `^exit status 1|^a datagram for 10\.20\.0\.5 left: true`, "with --tun, a mark can send packets for the exit's private network to a second provider whose link looks like an office's")
 	expectNoPrivatePacketAtASecondProvider(t, "192.168.8.2/24", "192.168.8.1")
 }
 
@@ -256,6 +255,32 @@ func TestARuleWithNoMarkStillLeadsToAnOfficeThatLeasesAnAddress(t *testing.T) {
 	testkit.Check(t, office.IP("addr add 10.20.0.5 dev eth0"))
 	ip(t, "route add default via 172.20.3.2 table 100")
 	ip(t, "rule add pref 1001 dport 631 table 100")
-	serve(t)
+	serve(t, "second")
 	sendUntilHeard(t, listenIn(t, nil, ":0"), "10.20.0.5", 631, listenIn(t, office, ":631"))
+}
+
+func TestOnlyANamedLinksSecondGatewayTakesPrivatePackets(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	ip(t, "route add default via 192.168.7.254 table 100")
+	ip(t, "rule add pref 1001 dport 631 table 100")
+	_, crash := capture(t)
+	expect(t, "unnamed", false, plain, "10.20.0.5:631")
+	crash()
+	awaitNoDevice(t)
+	capture(t, "lan")
+	expect(t, "named", true, plain, "10.20.0.5:631")
+}
+
+func TestARuleForASourceSendsNoPrivatePacketToTheProvider(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	ip(t, "route add default via 192.168.7.1 table 7")
+	ip(t, "rule add pref 200 from 192.168.7.0/24 lookup 7")
+	capture(t)
+	fromTheLink := net.Dialer{LocalAddr: &net.UDPAddr{IP: net.ParseIP("192.168.7.2")}}
+	expect(t, "by source", false, fromTheLink, "10.20.0.5:631")
+	expect(t, "by source", true, fromTheLink, local[0])
 }

@@ -41,7 +41,7 @@ func TestTheHostsOfARoutersLANReachEachOther(t *testing.T) {
 		return
 	}
 	phone, server := homeNetwork(t)
-	testkit.Check(t, Block())
+	testkit.Check(t, Block("br0"))
 	for _, addr := range []string{"[2001:db8:aa::2]:8000", "172.20.2.2:53"} {
 		testkit.Check(t, server.Do(func() error {
 			l, err := net.Listen("tcp", addr)
@@ -71,7 +71,7 @@ func TestAContainerOnTheLANAsksNoResolverThere(t *testing.T) {
 	guest := attach(t, "box", 3)
 	ip(t, "link set box master br0")
 	testkit.Check(t, guest.IP("addr add 172.20.2.4/24 dev eth0\nroute replace default via 172.20.2.2"))
-	testkit.Check(t, Block())
+	testkit.Check(t, Block("br0"))
 	expectFirstOut(t, guest, router, ":631")
 }
 
@@ -172,7 +172,7 @@ func TestALongListOfRoutesIsReadOnlyWhenItMatters(t *testing.T) {
 	} {
 		ip(t, step.args)
 		testkit.Eventually(t, "the uplinks follow "+step.args, func() bool {
-			return slices.Contains(testkit.Must(layoutBy(guard.routes.get, nil)).uplinks, "modem") == step.uplink && holds(new(nftables.Conn), firewall, testkit.Must(interfaces()).chains())
+			return slices.Contains(testkit.Must(survey(nil, guard.routes.get)).uplinks, "modem") == step.uplink && holds(new(nftables.Conn), firewall, testkit.Must(interfaces()).chains())
 		})
 	}
 }
@@ -216,7 +216,7 @@ func TestALookUpReadsNoRoutes(t *testing.T) {
 	if !isolate(t) {
 		return
 	}
-	host := &Host{Guard: new(Guard)}
+	host := &Host{Guard: &Guard{lans: LANs{"lan"}}}
 	host.Guard.routes.kept = &summary{} // which knows of no uplink, unlike the kernel
 	if !host.IsGuest(netip.MustParseAddr("192.168.7.1")) {
 		t.Error("the routes were read again")
@@ -261,7 +261,7 @@ func TestTheHostsOfAVLANReachEachOtherAndASecondRoutersPrefix(t *testing.T) {
 	}
 	testkit.Check(t, server.IP("addr add 2001:db8:aa:10::5 dev eth0 nodad"))
 	testkit.Check(t, phone.IP("route replace default via 172.20.2.1\nroute add 2001:db8:aa:10::/60 via 2001:db8:aa::2"))
-	serve(t)
+	serve(t, "br0.1")
 	c := listenIn(t, phone, ":0")
 	sendUntilHeard(t, c, "198.51.100.1", int(ft.ServeUDP(t, ft.EchoUDP)), c)
 	sendUntilHeard(t, c, "172.20.2.2", dnsPort, listenIn(t, server, ":53"))
@@ -290,6 +290,6 @@ func TestAVLANOnTheUplinksBridgeOpensItToNoGuest(t *testing.T) {
 	for _, args := range []string{"route replace default via 172.20.2.2", "link add br0.1 link br0 type macvlan", "addr add 192.0.2.7/24 dev br0.1"} {
 		ip(t, args)
 	}
-	testkit.Check(t, Block())
+	testkit.Check(t, Block("br0*"))
 	expectFirstOut(t, phone, router, ":631")
 }

@@ -125,6 +125,11 @@ func (f family) lastResort() *netlink.Route {
 
 var errIncomplete = errors.New("a route or a rule is missing")
 
+// keepsIn reports whether the routing layer of the kill switch is whole.
+func (s *summary) keepsIn() bool {
+	return eachFamily(func(f family) error { return f.check(s) }) == nil
+}
+
 // check returns nil if what keeps traffic in is there. It needs no privilege.
 func (f family) check(s *summary) error {
 	rules, err := f.listRules()

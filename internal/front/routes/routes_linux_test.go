@@ -71,9 +71,11 @@ func ip(t *testing.T, args string) string {
 
 var testLog = log.Default()
 
+func interfaces(lans ...string) (layout, error) { return survey(lans, summarize) }
+
 // capture starts as a client does. crash leaves what its death would.
-func capture(t *testing.T) (fd int, crash func()) {
-	fd, guard, err := Capture(device.MTU, testLog)
+func capture(t *testing.T, lans ...string) (fd int, crash func()) {
+	fd, guard, err := Capture(device.MTU, testLog, lans...)
 	testkit.Check(t, err)
 	return fd, func() { testkit.Check(t, errors.Join(guard.Close(), syscall.Close(fd))) }
 }

@@ -12,7 +12,7 @@ import (
 var errUnsupported = errors.New("whole-device mode works only on Linux; use the proxy port")
 
 // Capture always fails on this system.
-func Capture(mtu int, logger *log.Logger) (fd int, guard *Guard, err error) {
+func Capture(mtu int, logger *log.Logger, lans ...string) (fd int, guard *Guard, err error) {
 	return 0, nil, errUnsupported
 }
 
@@ -29,7 +29,7 @@ func (*Guard) Warning() string { return "" }
 func InForce() (on bool, caveat string) { return false, "" }
 
 // Block always fails on this system.
-func Block() error { return errUnsupported }
+func Block(lans ...string) error { return errUnsupported }
 
 // Unblock always fails on this system.
 func Unblock() error { return errUnsupported }

@@ -15,11 +15,6 @@ import (
 // nearChains drop a packet for a link that is down, which would fall to the device.
 func (l layout) nearChains() []chain {
 	near := chain{nftables.Chain{Name: "near"}, []rule{accept("look-ups", goesToPort(dnsPort))}}
-	for _, d := range l.doubtful {
-		if d.tunnelled {
-			near.rules = append(near.rules, accept(fmt.Sprint("connections to ", d.subnet), isProtocol(unix.IPPROTO_TCP), goesTo(d.subnet), hasDirection(originalDirection)))
-		}
-	}
 	for _, subnet := range l.near {
 		near.rules = append(near.rules, drop(fmt.Sprint("to ", subnet), goesTo(subnet)))
 	}
@@ -52,9 +47,6 @@ func (l layout) strayChains() []chain {
 	rules := append(alwaysOut(), l.policies...)
 	for _, way := range l.defaults {
 		rules = append(rules, accept("within "+way.link, comesBy(way.link), leavesBy(way.link)))
-		if way.mayBeOffice {
-			rules = append(rules, accept("with no mark by "+way.link, leavesBy(way.link), meta(expr.MetaKeyMARK, 0, 0, 0, 0)))
-		}
 		for _, to := range way.private {
 			rules = append(rules, accept(fmt.Sprint("to ", to, " by ", way.link), leavesBy(way.link), goesTo(to)))
 		}
@@ -66,21 +58,21 @@ func (l layout) strayChains() []chain {
 	return []chain{out, strays, forOwn(strays), forGuests(strays, nil)}
 }
 
-// policies accepts what others' rules route by address before ours can.
+// policies accepts the private destinations that others' rules route before ours can.
 func (f family) policies() (spared []rule) {
 	rules, _ := f.listRules() // the mend that follows fails as well
 	for _, r := range rules {
-		rank, from, to := r.number(unix.FRA_PRIORITY), r.source(), r.destination()
-		var match []expr.Any
+		from, to := r.source(), r.destination()
+		comesFirst := r.number(unix.FRA_PRIORITY) < priority-1
+		routes := !r.suppresses && r.head.Flags == 0 && r.number(unix.FRA_TABLE) != unix.RT_TABLE_UNSPEC
+		if !comesFirst || !routes || !slices.ContainsFunc(privateRanges, to.Overlaps) {
+			continue
+		}
+		match := goesTo(to.Masked())
 		if from.IsValid() {
-			match = comesFrom(from.Masked())
+			match = append(match, comesFrom(from.Masked())...)
 		}
-		if to.IsValid() {
-			match = append(match, goesTo(to.Masked())...)
-		}
-		if match != nil && rank < priority-1 && !r.suppresses && r.head.Flags == 0 && r.number(unix.FRA_TABLE) != unix.RT_TABLE_UNSPEC && (!to.IsValid() || slices.ContainsFunc(privateRanges, to.Overlaps)) {
-			spared = append(spared, accept(fmt.Sprint("from ", from, " to ", to), match))
-		}
+		spared = append(spared, accept(fmt.Sprint("from ", from, " to ", to), match))
 	}
 	return spared
 }

@@ -2,7 +2,6 @@ package routes
 
 import (
 	"context"
-	"maps"
 	"net/netip"
 	"slices"
 	"sync"
@@ -15,7 +14,7 @@ import (
 // can hold a million, and the kernel lists them only all together.
 type summary struct {
 	own []netlink.Route // in our table
-	// outward has, for each interface that leads out, the widest route which shows that.
+	// outward has, for each interface that leads out, one route which shows that.
 	outward map[int]netlink.Route
 	// gateways has those of each interface's default routes in the main table, and otherGateways
 	// those in other tables. One that is not valid stands for none.
@@ -31,10 +30,20 @@ type routingTable struct{ family, number int }
 
 const maxListed = 256
 
+func newSummary() *summary {
+	return &summary{
+		outward:       map[int]netlink.Route{},
+		gateways:      map[int][]netip.Addr{},
+		otherGateways: map[int][]netip.Addr{},
+		toPrivate:     map[int][]netlink.Route{},
+		toGuests:      map[int][]netlink.Route{},
+		withDefault:   map[routingTable]bool{},
+	}
+}
+
 func summarize() (*summary, error) {
 	return whole(func() (*summary, error) {
-		s := &summary{outward: map[int]netlink.Route{}, gateways: map[int][]netip.Addr{}, toPrivate: map[int][]netlink.Route{}, toGuests: map[int][]netlink.Route{}}
-		s.withDefault, s.otherGateways = map[routingTable]bool{}, map[int][]netip.Addr{}
+		s := newSummary()
 		everyTable := &netlink.Route{Table: unix.RT_TABLE_UNSPEC}
 		return s, netlink.RouteListFilteredIter(netlink.FAMILY_ALL, everyTable, netlink.RT_FILTER_TABLE, func(route netlink.Route) bool {
 			if route.Table == table {
@@ -52,7 +61,7 @@ func summarize() (*summary, error) {
 }
 
 func (s *summary) add(link int, route netlink.Route) {
-	if s.widensOutward(link, route) {
+	if leadsOut(route) && !s.leadsOut(link) {
 		s.outward[link] = route
 	}
 	if isDefault(route) {
@@ -98,12 +107,9 @@ func hasGateway(route netlink.Route) bool {
 
 func isDefault(route netlink.Route) bool { return prefixOf(route.Dst).Bits() == 0 }
 
-// gatewaysOf returns those of the main table, or if it has none for an interface those of the others.
+// gatewaysOf returns those of an interface's default routes in all tables.
 func (s *summary) gatewaysOf(link int) []netip.Addr {
-	if s.gateways[link] != nil {
-		return s.gateways[link]
-	}
-	return s.otherGateways[link]
+	return slices.Concat(s.gateways[link], s.otherGateways[link])
 }
 
 // looksLikeDefault reports whether a route's packets may have the next hop that a default route would give them.
@@ -124,36 +130,16 @@ func mayLeadToGuests(route netlink.Route) bool {
 	return route.Table == unix.RT_TABLE_MAIN && route.Protocol != unix.RTPROT_RA && to.Bits() > 1 && !isLocal(to.Addr()) && (isDelegated || !hasGateway(route))
 }
 
-// widensOutward reports whether a route shows better than any so far that an interface leads
-// out. Such a route is a default one, half of that, or by a gateway to public addresses.
-func (s *summary) widensOutward(link int, route netlink.Route) bool {
+// leadsOut reports whether a route is a default one, half of that, or by a gateway to public addresses that are no guests'.
+func leadsOut(route netlink.Route) bool {
 	to := prefixOf(route.Dst)
-	if to.Bits() > 1 && (isLocal(to.Addr()) || !hasGateway(route)) {
-		return false
-	}
-	known, ok := s.outward[link]
-	if !ok || mayLeadToGuests(known) != mayLeadToGuests(route) {
-		return !s.surelyLeadsOut(link)
-	}
-	return to.Bits() < prefixOf(known.Dst).Bits()
+	toSites := hasGateway(route) && !isLocal(to.Addr()) && !mayLeadToGuests(route)
+	return to.Bits() <= 1 || toSites
 }
 
-func (s *summary) surelyLeadsOut(link int) bool {
-	route, ok := s.outward[link]
-	return ok && !mayLeadToGuests(route)
-}
-
-func (s *summary) anySurelyLeadsOut() bool {
-	return slices.ContainsFunc(slices.Collect(maps.Keys(s.outward)), s.surelyLeadsOut)
-}
-
-// uplinks returns the interfaces that surely lead out, or if there are none those that may.
-func (s *summary) uplinks() map[int]bool {
-	anySure, links := s.anySurelyLeadsOut(), map[int]bool{}
-	for link := range s.outward {
-		links[link] = !anySure || s.surelyLeadsOut(link)
-	}
-	return links
+func (s *summary) leadsOut(link int) bool {
+	_, ok := s.outward[link]
+	return ok
 }
 
 func isLocal(addr netip.Addr) bool {
@@ -170,8 +156,10 @@ func (s *summary) dependsOn(route netlink.Route) bool {
 		}
 	}
 	return route.Table == table || claimsAddresses(route) || slices.ContainsFunc(linksOf(route), func(link int) bool {
-		return isDefault(route) || s.looksLikeDefault(link, route) && leadsToPrivate(route) && len(s.toPrivate[link]) < maxListed ||
-			!s.surelyLeadsOut(link) && (s.widensOutward(link, route) || mayLeadToGuests(route) && len(s.toGuests[link]) < maxListed)
+		newPrivate := s.looksLikeDefault(link, route) && leadsToPrivate(route) && len(s.toPrivate[link]) < maxListed
+		newGuests := s.gateways[link] == nil && mayLeadToGuests(route) && len(s.toGuests[link]) < maxListed
+		newWayOut := leadsOut(route) && !s.leadsOut(link)
+		return isDefault(route) || newPrivate || newGuests || newWayOut
 	})
 }
 
@@ -197,8 +185,7 @@ func (s *summary) ensure(route *netlink.Route) error {
 
 // usesLink reports whether a route in s goes by an interface.
 func (s *summary) usesLink(link int) bool {
-	_, ok := s.outward[link]
-	return ok || slices.ContainsFunc(s.own, func(r netlink.Route) bool { return r.LinkIndex == link })
+	return s.leadsOut(link) || s.gatewaysOf(link) != nil || slices.ContainsFunc(s.own, func(r netlink.Route) bool { return r.LinkIndex == link })
 }
 
 // A summaryCache keeps a summary for as long as it follows the kernel's announcements.

@@ -253,12 +253,6 @@ func (l watchedLayout) play(t *testing.T) {
 	w.during(t, "at the start", func() {
 		client = l.start(t, exit)
 		siteAnswers(programs...)
-		if l.public {
-			defer time.AfterFunc(testkit.Patience/2, func() {
-				testkit.KnownFailure(t, "a mend of the firewall can miss a silent LAN's first packets", "a guest had to send again before it was reached")
-				everybodySends()
-			}).Stop()
-		}
 		for _, guest := range near {
 			sendUntilHeard(t, own, guest, 5004, programs[2])
 			sendUntilHeard(t, programs[1], guest, 5004, programs[2])

@@ -87,11 +87,15 @@ func TestTheMachinesProgramsHearEachOthersSearches(t *testing.T) {
 }
 
 func TestWithNoClientALeaseIsRenewedAtAPrivateServerOffTheLink(t *testing.T) {
-	testkit.KnownIssue(t, `^exit status 1|sendto: no route to host`, `after "kill-switch on" with no client, a lease cannot be renewed at a private server off the link`)
+	testkit.KnownIssue(t, `^exit status 1$|^a renewal at 10\.20\.0\.5: .*no route to host$`, `after "kill-switch on" with no client, a lease cannot be renewed at a private server off the link`)
 	if !isolate(t) {
 		return
 	}
 	testkit.Check(t, Block())
-	_, err := listenIn(t, nil, "0.0.0.0:68").WriteTo([]byte("renew"), &net.UDPAddr{IP: net.ParseIP("10.20.0.5"), Port: 67})
-	testkit.Check(t, err)
+	dhclient := listenIn(t, nil, "0.0.0.0:68")
+	for _, server := range []string{"10.20.0.5", "192.168.7.1", "198.51.100.1", "255.255.255.255"} {
+		if _, err := dhclient.WriteTo([]byte("renew"), &net.UDPAddr{IP: net.ParseIP(server), Port: 67}); err != nil {
+			t.Errorf("a renewal at %s: %v", server, err)
+		}
+	}
 }
