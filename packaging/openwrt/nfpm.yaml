@@ -19,6 +19,7 @@ contents:
   - {src: packaging/openwrt/larchway.init, dst: /etc/init.d/larchway, file_info: {mode: 0755}}
   - {src: packaging/openwrt/larchway.config, dst: /etc/config/larchway, type: config|noreplace, file_info: {mode: 0600}}
   - {src: packaging/openwrt/firewall-zone, dst: /etc/uci-defaults/90-larchway, file_info: {mode: 0755}}
+  - {src: packaging/openwrt/larchway-fallback.sh, dst: /etc/nftables.d/larchway-fallback.sh}
   - {src: packaging/openwrt/keep, dst: /lib/upgrade/keep.d/larchway}
   - {src: LICENSE, dst: /usr/share/larchway/LICENSE}
 scripts:

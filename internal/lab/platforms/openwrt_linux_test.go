@@ -141,3 +141,50 @@ func TestARoutersRuleMayBeAnOptionOrAList(t *testing.T) {
 		t.Errorf("the command is %q, %v", command, err)
 	}
 }
+
+func TestARoutersLANsAreTheZonesThatForwardIntoTheTunnel(t *testing.T) {
+	dir := t.TempDir()
+	for name, text := range map[string]string{
+		"larchway": "option enabled 1\noption invite x\nlist lan 'phy0-ap*'",
+		"network": `config interface lan
+			option device br-lan
+		config interface iot
+			option type bridge
+		config interface wg0
+		config interface visitors
+			option device br-visitors
+		config interface wan
+			option device eth1`,
+		"firewall": `config zone
+			option name lan
+			list network lan
+			list network wg0
+		config zone
+			option name things
+			option network iot
+			list device tap+
+			list device '!tap9'
+		config zone
+			option name lan2
+			list network visitors
+		config zone
+			option name wan
+			list network wan
+		config forwarding
+			option src lan2
+			option dest wan
+		config forwarding lan_larchway
+			option src lan
+			option dest larchway
+		config forwarding
+			option src things
+			option dest larchway`,
+	} {
+		testkit.Check(t, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
+	}
+	script := exec.Command("sh", "testdata/rc.common", "../../../packaging/openwrt/larchway.init", "start")
+	script.Env = append(os.Environ(), "CONFIG="+dir+"/larchway", "CLIENT=true")
+	if command, err := script.Output(); !strings.Contains(string(command), "\n--lan=tap*,br-lan,wg0,br-iot,phy0-ap*\n") {
+		t.Errorf("the command is %q, %v", command, err)
+	}
+}
