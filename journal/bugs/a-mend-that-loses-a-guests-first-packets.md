@@ -13,3 +13,5 @@
 **Not fixed, and no fix was tried.** Named counters that outlive their rules might close the gap. Nothing leaks meanwhile that the test sees.
 
 **Test.** If that guest is not reached in 10 s, the test reports a known failure and has the guests send again. The guest must then be reached within the same 20 s as before. It was, in both of the runs above that met this form of the test. Every other check stands.
+
+**Later.** The counters went with the guessing, when [the owner came to name the LANs](../the-owner-names-the-lans.md). A mend now has nothing to lose, and the test's excuse is gone.
