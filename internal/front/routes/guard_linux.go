@@ -36,7 +36,9 @@ type Guard struct {
 	refusals  refusals
 	former    formerSubnets
 	advised   []string // the layout's advice, as last logged
-	latest    atomic.Pointer[layout]
+	// announced counts the kernel's notices of links, addresses and rules, and planned those that latest has taken in.
+	announced, planned atomic.Uint64
+	latest             atomic.Pointer[layout]
 
 	changed chan struct{}
 	checked chan struct{}
@@ -115,6 +117,7 @@ func (g *Guard) listen(protocol int, groups ...uint32) error {
 				return
 			}
 			if protocol == unix.NETLINK_ROUTE {
+				g.announced.Add(1)
 				g.routes.forgetIf(func(s *summary) bool { return err != nil || slices.ContainsFunc(messages, s.losesRoutesBy) })
 			}
 			g.signal()
@@ -202,9 +205,11 @@ func (g *Guard) watch(ctx context.Context) {
 		case <-tick.C:
 		}
 		notify(g.checked)
+		announced := g.announced.Load()
 		l, err := survey(g.lans, g.routes.get)
 		if err == nil {
 			err = errors.Join(g.block(l), g.steer(l))
+			g.planned.Store(announced)
 			g.advise(l)
 		}
 		if err == nil {

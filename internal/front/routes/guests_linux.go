@@ -72,7 +72,15 @@ func (f formerSubnets) with(present []netip.Prefix) []netip.Prefix {
 }
 
 // HasGuests reports whether the machine has an interface behind which there may be any.
-func (g *Guard) HasGuests() bool { return g.latest.Load().downlinks != nil }
+// It does not wait for the next mend, since a new guest's first look-up can come before that.
+func (g *Guard) HasGuests() bool {
+	isCurrent := g.planned.Load() == g.announced.Load()
+	if known := g.latest.Load().downlinks != nil; known || isCurrent {
+		return known
+	}
+	l, err := survey(g.lans, g.routes.get)
+	return err != nil || l.downlinks != nil
+}
 
 // mayBeNear reports whether the firewall lets packets for an address leave outside the device.
 func (l layout) mayBeNear(addr netip.Addr) bool {

@@ -64,3 +64,19 @@ func TestTheOwnerIsToldOnceOfAnUnnamedLAN(t *testing.T) {
 		t.Errorf("the log has %q", &logged)
 	}
 }
+
+func TestANewGuestIsKnownBeforeTheNextMend(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	guard := new(Guard) // which never mends
+	guard.latest.Store(new(testkit.Must(interfaces())))
+	guard.announced.Add(1)
+	if guard.HasGuests() {
+		t.Error("it has guests with no link for them")
+	}
+	attach(t, "box", 1)
+	if !guard.HasGuests() {
+		t.Error("it has no guests")
+	}
+}
