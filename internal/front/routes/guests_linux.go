@@ -71,11 +71,12 @@ func (f formerSubnets) with(present []netip.Prefix) []netip.Prefix {
 	return slices.SortedFunc(maps.Keys(f), netip.Prefix.Compare)
 }
 
-// HasGuests reports whether the machine has an interface behind which there may be any.
+// HasGuests reports whether the machine has an interface behind which there may be any, or names one that may yet come.
 // It does not wait for the next mend, since a new guest's first look-up can come before that.
 func (g *Guard) HasGuests() bool {
 	isCurrent := g.planned.Load() == g.announced.Load()
-	if known := g.latest.Load().downlinks != nil; known || isCurrent {
+	known := len(g.lans) > 0 || g.latest.Load().downlinks != nil
+	if known || isCurrent {
 		return known
 	}
 	l, err := survey(g.lans, g.routes.get)
