@@ -72,6 +72,8 @@ An entry is *current* if no later one overturns its decision or finding. Otherwi
 | [Browser advice](browser-advice.md) | What a browser needs beside a proxy, setting by setting | Current |
 | [Whole-device mode](whole-device-mode.md) | Routes and names behind a TUN device | Partly replaced by [One resolver](one-resolver.md) and [Stand-ins that Windows takes](stand-ins-that-windows-takes.md) |
 | [One resolver](one-resolver.md) | One owner for names: search lists, forwarders, and when a real look-up is worth a round trip | Current |
+| [The owner names the LANs](the-owner-names-the-lans.md) | What replaced the guessing of `--tun`, old flows on a router, and new firmware | Current |
+| [Real addresses on a machine with guests](real-addresses-for-guests.md) | What guests could learn from stand-ins, and what remains | Current |
 | [Stand-ins that Windows takes](stand-ins-that-windows-takes.md) | A small range that still leads to no wrong site | Current |
 | [HTTP/3 in the tunnel](http3-in-the-tunnel.md) | Why browsers are turned to TCP | Current |
 | [Client memory](client-memory.md) | What fills the process, and how it shrank | Current |
