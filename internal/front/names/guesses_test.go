@@ -54,7 +54,6 @@ func TestAGuestCannotFindTheSitesThatOthersVisit(t *testing.T) {
 	})
 }
 
-
 // afterBrowsing returns a router whose own forwarder has looked up as many sites as it can remember.
 func afterBrowsing(t *testing.T, ruleText string) *Resolver {
 	r := ruled(t, rules.Tunnel, ruleText)

@@ -83,7 +83,6 @@ func TestAStrayPrivateRecordHidesNoPublicOne(t *testing.T) {
 	}
 }
 
-
 func TestAHostWithALocalNameGetsItsAddressInAnyBurst(t *testing.T) {
 	expectLocalHostInALongBurst(t, "nas.corp", false)
 	expectLocalHostInALongBurst(t, "nas.home.arpa", false)
