@@ -25,20 +25,20 @@ type Standing struct {
 }
 
 // Spent reports whether the account has used up its quota.
-func (s Standing) Spent() bool { return s.QuotaMB > 0 && s.Used >= s.Quota() }
+func (s Standing) Spent() bool { return s.Account.Spent(s.Used) }
 
 // Barred returns the refusal of an account that has been revoked or has run out.
 func (s Standing) Barred(now time.Time) (join.Welcome, bool) {
-	switch {
-	case s.Revoked:
+	switch lapse := s.Lapse(now, s.Revoked, s.Used); {
+	case lapse == fleet.LapseRevoked:
 		return join.Welcome{Verdict: join.Revoked, Reason: "the account has been revoked"}, true
 	case s.LinkState != fleet.LinkCurrent:
 		return join.Welcome{Verdict: join.Revoked, Reason: "this link has been replaced by a new one"}, true
-	case s.Suspended:
+	case lapse == fleet.LapseSuspended:
 		return join.Welcome{Verdict: join.Refused, Lapsed: true, Reason: "the account is suspended"}, true
-	case s.Expired(now):
+	case lapse == fleet.LapseExpired:
 		return join.Welcome{Verdict: join.Refused, Lapsed: true, Reason: "the account expired on " + s.Expires.UTC().Format(time.DateOnly)}, true
-	case s.Spent():
+	case lapse == fleet.LapseSpent:
 		return join.Welcome{Verdict: join.Refused, Lapsed: true, Reason: "the account has used " + s.quotaText()}, true
 	}
 	return join.Welcome{}, false

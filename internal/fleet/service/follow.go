@@ -72,6 +72,9 @@ func (s *Service) round(ctx context.Context, st *state, round int) error {
 			return err
 		}
 		st.life = life
+		if err := s.db.Update(logdb.IndexCapitals); err != nil {
+			s.log.Warn("names are slow to find, since their index could not be made", "cause", err)
+		}
 		return s.round(ctx, st, round) // since the tables were read before the last exit had finished
 	}
 	if len(st.exits) == 0 {

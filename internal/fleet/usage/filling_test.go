@@ -201,12 +201,12 @@ func TestAKeeperVouchesForNoSumWhileTheMonthTurns(t *testing.T) {
 		for e.today.Load().period == january {
 			runtime.Gosched()
 		}
-		if sum, whole := e.SumOf(ada.ID); whole || sum != (Sum{Total: 1000}) {
+		if sum, whole := e.SumOf(ada.ID); whole || sum.Period != 0 || sum.Total != 1000 {
 			r.Errorf("during the recount it has %+v, and vouches: %v", sum, whole)
 		}
 		slow.Unlock()
 		synctest.Wait()
-		if sum, whole := e.SumOf(ada.ID); !whole || sum != (Sum{Total: 1000}) {
+		if sum, whole := e.SumOf(ada.ID); !whole || sum.Period != 0 || sum.Total != 1000 {
 			r.Errorf("afterwards it has %+v, and vouches: %v", sum, whole)
 		}
 	})

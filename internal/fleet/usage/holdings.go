@@ -51,14 +51,17 @@ type held struct {
 
 // A Sum is an account's bytes in the present period, and in all.
 type Sum struct {
-	Period uint64 `json:"period"`
-	Total  uint64 `json:"total"`
+	Period uint64     `json:"period"`
+	Total  uint64     `json:"total"`
+	Last   sheet.Hour `json:"last,omitempty"` // of its last use
 }
 
-func (s Sum) plus(o Sum) Sum { return Sum{s.Period + o.Period, s.Total + o.Total} }
+func (s Sum) plus(o Sum) Sum { return Sum{s.Period + o.Period, s.Total + o.Total, max(s.Last, o.Last)} }
 
 // Max combines two views of the same use, each of which may lack some.
-func (s Sum) Max(o Sum) Sum { return Sum{max(s.Period, o.Period), max(s.Total, o.Total)} }
+func (s Sum) Max(o Sum) Sum {
+	return Sum{max(s.Period, o.Period), max(s.Total, o.Total), max(s.Last, o.Last)}
+}
 
 // Charged is as a sheet.Use's.
 func (s Sum) Charged(a fleet.Account, month sheet.Hour) uint64 {
@@ -94,8 +97,11 @@ func (s *sums) apply(differences map[fleet.AccountID]Sum) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for id, d := range differences {
-		if put(&s.bytes, id, s.bytes[id].plus(d)); s.bytes[id] == (Sum{}) {
+		sum := s.bytes[id].plus(d)
+		if sum.Total == 0 && d.Last == sheet.Undated { // its sheets have gone
 			delete(s.bytes, id)
+		} else {
+			put(&s.bytes, id, sum)
 		}
 	}
 }
@@ -124,9 +130,10 @@ func tally(bytes map[fleet.AccountID]Sum, sign int, set sheet.Set, period sheet.
 		if period.Has(e.Hour) {
 			more.Period = more.Total
 		}
-		if e.Bytes > 0 {
-			bytes[e.Account] = bytes[e.Account].plus(more)
+		if sign > 0 {
+			more.Last = e.Hour
 		}
+		bytes[e.Account] = bytes[e.Account].plus(more)
 	})
 }
 

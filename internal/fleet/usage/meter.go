@@ -52,7 +52,7 @@ func (m *Meter) charged(w *watch, pending uint64) uint64 {
 	if w.fromHead {
 		return w.known.Period + pending
 	}
-	return w.known.plus(Sum{pending, pending}).Charged(w.terms, sheet.Hour(m.month.Load()))
+	return w.known.plus(Sum{Period: pending, Total: pending}).Charged(w.terms, sheet.Hour(m.month.Load()))
 }
 
 func (m *Meter) spent(w *watch, pending uint64) bool {
@@ -168,7 +168,7 @@ func (m *Meter) take(s sheet.Shard) map[fleet.AccountID]uint64 {
 	delete(m.pressing, s)
 	for id, bytes := range taken {
 		if w := m.watches[s][id]; w != nil {
-			w.known = m.knownLocked(id, w).plus(Sum{bytes, bytes})
+			w.known = m.knownLocked(id, w).plus(Sum{Period: bytes, Total: bytes})
 		}
 	}
 	return taken

@@ -353,6 +353,6 @@ func (k *Keeper) hearAnswers(forgotten int, asked []fleet.AccountID, reply *Repl
 		return
 	}
 	for i, id := range asked {
-		k.hear(id, Sum{min(reply.Used[i], maxUsed), min(reply.Totals[i], maxUsed)})
+		k.hear(id, Sum{Period: min(reply.Used[i], maxUsed), Total: min(reply.Totals[i], maxUsed)})
 	}
 }

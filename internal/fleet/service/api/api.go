@@ -58,6 +58,11 @@ type call struct {
 func (s *server) routes() map[string]func(*call) (any, error) {
 	return map[string]func(*call) (any, error){
 		"GET /api/admin":                       s.currentAdmin,
+		"GET /api/admins":                      s.admins,
+		"GET /api/users/expired":               s.listExpired,
+		"DELETE /api/users/expired":            s.removeExpired,
+		"GET /api/user/{username}/usage":       s.usage,
+		"PUT /api/user/{username}/set-owner":   s.setOwner,
 		"GET /api/inbounds":                    func(*call) (any, error) { return struct{}{}, nil },
 		"GET /api/system":                      s.system,
 		"GET /api/users":                       s.list,
@@ -106,6 +111,10 @@ var (
 	errNotFound = refusal{http.StatusNotFound, "User not found"}
 	errExists   = refusal{http.StatusConflict, "User already exists"}
 	errNoToken  = refusal{http.StatusUnauthorized, "Could not validate credentials"}
+
+	errNoAdmin     = refusal{http.StatusNotFound, "Admin not found"}
+	errNoneExpired = refusal{http.StatusNotFound, "No expired users found in the specified date range"}
+	errDates       = refusal{http.StatusBadRequest, "Start date must be before end date"}
 )
 
 var errNoCall = refusal{http.StatusNotFound, "there is no such call; /openapi.json lists those that there are"}
@@ -181,10 +190,6 @@ func (s *server) logIn(r *http.Request) (any, error) {
 		return nil, refusal{http.StatusUnauthorized, "Incorrect username or password"}
 	}
 	return map[string]string{"access_token": r.PostFormValue("password"), "token_type": "bearer"}, nil
-}
-
-func (s *server) currentAdmin(c *call) (any, error) {
-	return map[string]any{"username": c.admin, "is_sudo": true}, s.refresh(c.Context())
 }
 
 func (s *server) do(ctx context.Context, f func(*service.Work) error) (directory.Sums, error) {

@@ -5,40 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"time"
 
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/fleet/directory"
 	"larchway.example/larchway/internal/fleet/service"
 )
-
-// holder returns the account that has a name now.
-func holder(holders []authority.User) (authority.User, error) {
-	for _, u := range slices.Backward(holders) {
-		if stillHolds(u, holders) {
-			return u, nil
-		}
-	}
-	return authority.User{}, errNotFound
-}
-
-// stillHolds reports whether one of a name's holders has kept it. The first two releases gave an expired account's name away.
-func stillHolds(u authority.User, holders []authority.User) bool {
-	next := 1 + slices.IndexFunc(holders, func(h authority.User) bool { return h.ID == u.ID })
-	if next < len(holders) && holders[next].Created().Year() == 1970 { // as that of any earlier release
-		return u.InService(time.Now())
-	}
-	return !u.Revoked
-}
-
-func find(r *authority.Registrar, name string) (authority.User, error) {
-	holders, err := r.Holders(name)
-	if err != nil {
-		return authority.User{}, errors.Join(service.ErrUnavailable, err)
-	}
-	return holder(holders)
-}
 
 // answer runs f as a job, and describes the account that it returns.
 func (s *server) answer(c *call, f func(*service.Work) (authority.User, error)) (*User, error) {
@@ -80,7 +52,7 @@ func (s *server) describeWhole(c *call, r *authority.Registrar, u authority.User
 func (s *server) alter(c *call, act action) (*User, error) {
 	c.isChange = true
 	return s.answer(c, func(w *service.Work) (u authority.User, _ error) {
-		holders, err := w.Holders(c.username)
+		holders, err := holdersOf(w.Registrar, c.username)
 		if err == nil {
 			u, err = act(w.Registrar, holders)
 		}
@@ -121,7 +93,12 @@ func (s *server) modify(c *call) (any, error) {
 		}
 		in.usedBefore = *before.LifetimeUsedTraffic
 	}
-	return s.alter(c, c.once(otherChanges, onHolder(in.apply)))
+	return s.alter(c, c.once(otherChanges, onHolder(func(r *authority.Registrar, u authority.User) error {
+		if err := in.checkAgainstHold(u, detailsOf(r, u)); err != nil {
+			return err
+		}
+		return in.apply(r, u)
+	})))
 }
 
 // remove also revokes any older account that the service gave the name to. That one was never confirmed, or the name would not have been given again.

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"larchway.example/larchway/internal/fleet"
@@ -18,12 +19,18 @@ func (s *server) create(c *call) (any, error) {
 		return nil, err
 	} else if err := in.check(); err != nil {
 		return nil, err
+	} else if in.AutoDeleteDays != nil && *in.AutoDeleteDays >= 0 {
+		return nil, errors.New("auto_delete_in_days is not offered; use DELETE /api/users/expired")
 	} else if err := s.expectHolds(c.Context(), &in); err != nil {
 		return nil, err
 	}
+	in.owner = c.admin
 	yielded := false
 	out, err := s.answer(c, func(w *service.Work) (u authority.User, _ error) {
-		holders, err := w.Holders(in.Username)
+		holders, err := holdersOf(w.Registrar, in.Username)
+		if errors.Is(err, errAmbiguous) {
+			return u, errExists
+		}
 		if err == nil {
 			u, err = c.once(otherChanges, in.enrol)(w.Registrar, holders)
 		}
@@ -53,9 +60,9 @@ func (s *server) create(c *call) (any, error) {
 }
 
 // enrol is the action of issuing an account.
-func (c *change) enrol(r *authority.Registrar, holders []authority.User) (u authority.User, _ error) {
-	if _, err := holder(holders); err == nil {
-		return u, errExists
+func (c *change) enrol(r *authority.Registrar, _ []authority.User) (u authority.User, _ error) {
+	if err := checkFree(r, c.Username); err != nil {
+		return u, err
 	}
 	terms := fleet.Account{QuotaIsTotal: true}
 	c.edit(&terms)
@@ -63,7 +70,7 @@ func (c *change) enrol(r *authority.Registrar, holders []authority.User) (u auth
 	if err != nil {
 		return u, err
 	}
-	return u, c.edited(details{IssuedHere: true}).store(r, u)
+	return u, c.edited(details{IssuedHere: true, AnyCase: true, Owner: c.owner}).store(r, u)
 }
 
 // yieldName withdraws an account that is not yet confirmed, if another writer has given out its name at the same moment.

@@ -34,47 +34,37 @@ type hold struct {
 	Used    uint64    `json:"u,omitempty"` // all the bytes from before the hold
 }
 
-// A moment is Unix seconds, or a time in ISO 8601 that is in UTC unless it says otherwise.
-type moment time.Time
-
-func (m *moment) UnmarshalJSON(text []byte) error {
-	var written string
-	if seconds := amount(0); json.Unmarshal(text, &seconds) == nil && seconds <= math.MaxUint32 {
-		if seconds > 0 {
-			*m = moment(time.Unix(int64(seconds), 0).UTC())
-		}
-		return nil
-	} else if err := json.Unmarshal(text, &written); err != nil {
-		return err
-	}
-	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05", time.DateTime} {
-		if t, err := time.Parse(layout, written); err == nil && t.Unix() > 0 && t.Unix() <= math.MaxUint32 {
-			*m = moment(t.UTC())
-			return nil
-		}
-	}
-	return errors.New("write on_hold_timeout as 2030-12-31T12:00:00")
-}
-
 func (c *change) holds() bool { return c.Status != nil && *c.Status == onHold }
 
-// editedHold ends a hold if the change gives an expiry or lifts it.
+func (c *change) enables() bool { return c.Status != nil && *c.Status == active }
+
+func (c *change) givesExpiry() bool { return c.Expire != nil && *c.Expire > 0 }
+
+// editedHold ends a hold if the change gives an expiry, or makes the account active with none.
+// An expire of 0 does not by itself: bots send that for any account that has no expiry.
 func (c *change) editedHold(old hold) hold {
-	timeout := old.Timeout
-	if setFrom(&timeout, (*time.Time)(c.HoldTimeout)); c.holds() {
+	timeout := cmp.Or(time.Time(c.HoldTimeout), old.Timeout)
+	switch {
+	case c.holds():
 		return hold{uint64(c.HoldSeconds), timeout, c.usedBefore}
-	} else if c.Expire != nil {
+	case old.Seconds == 0, c.givesExpiry(), c.Expire != nil && c.enables():
 		return hold{}
-	} else if old.Seconds == 0 {
-		return old
 	}
 	return hold{cmp.Or(uint64(c.HoldSeconds), old.Seconds), timeout, old.Used}
+}
+
+// checkAgainstHold refuses an expiry for an account that is to stay on hold. Marzban takes that, and drops it at the first use.
+func (c *change) checkAgainstHold(u authority.User, d details) error {
+	if c.Status == nil && c.givesExpiry() && statusAt(time.Now(), u, d, 0) == onHold {
+		return errors.New(`the account is on hold: send "status": "active" with the expire, or change on_hold_expire_duration`)
+	}
+	return nil
 }
 
 // activates reports whether the change makes an account that is on hold active, and gives it no expiry itself.
 // One that is disabled is only enabled, and stays on hold.
 func (c *change) activates(u authority.User, h hold) bool {
-	return c.Status != nil && *c.Status == active && c.Expire == nil && statusOfTerms(u, details{Hold: h}) == onHold
+	return c.enables() && c.Expire == nil && statusAt(time.Now(), u, details{Hold: h}, 0) == onHold
 }
 
 // expiry returns that of an account whose time begins now.

@@ -21,44 +21,103 @@ const (
 	askedAtOnce = 2000
 )
 
-// A match is as little as will place an account in a list, since there may be millions.
-type match struct {
-	id      fleet.AccountID
-	created int64
-}
-
 type page struct {
 	Users []*User `json:"users"`
 	Total int     `json:"total"`
 }
 
+// A window is the part of a list that is asked for. A limit of zero is none.
+type window struct{ offset, limit int }
+
+func (q query) window() (window, error) {
+	offset, offsetErr := strconv.ParseUint(cmp.Or(q.get("offset"), "0"), 10, 31)
+	limit, limitErr := strconv.ParseUint(cmp.Or(q.get("limit"), "0"), 10, 31)
+	if offsetErr != nil || limitErr != nil {
+		return window{}, errors.New("offset and limit are whole numbers")
+	}
+	return window{int(offset), int(limit)}, nil
+}
+
+func within[T any](w window, all []T) []T {
+	rest := all[min(w.offset, len(all)):]
+	if w.limit == 0 {
+		return rest
+	}
+	return rest[:min(w.limit, len(rest))]
+}
+
+// An order is the sortOptions that a list is sorted by, each with a minus if it is reversed. Ties go by age.
+type order []string
+
+var sortOptions = map[string]func(a, b match) int{
+	"created_at":   byAge,
+	"username":     func(a, b match) int { return cmp.Compare(strings.ToLower(a.terms.name), strings.ToLower(b.terms.name)) },
+	"used_traffic": func(a, b match) int { return cmp.Compare(a.terms.used, b.terms.used) },
+	"data_limit":   func(a, b match) int { return cmp.Compare(a.terms.limit, b.terms.limit) },
+	"expire":       func(a, b match) int { return a.terms.account.Expires.Compare(b.terms.account.Expires) },
+}
+
+func byAge(a, b match) int { return cmp.Or(cmp.Compare(a.created, b.created), cmp.Compare(a.id, b.id)) }
+
+func (q query) order() (order, error) {
+	options := strings.FieldsFunc(q.get("sort"), func(r rune) bool { return r == ',' })
+	for _, option := range options {
+		if sortOptions[strings.TrimPrefix(option, "-")] == nil {
+			return nil, fmt.Errorf("%q is not a valid sort option", option)
+		}
+	}
+	return options, nil
+}
+
+func (o order) compare(a, b match) int {
+	for _, option := range o {
+		name, reversed := strings.CutPrefix(option, "-")
+		if result := sortOptions[name](a, b); result != 0 && reversed {
+			return -result
+		} else if result != 0 {
+			return result
+		}
+	}
+	return byAge(a, b)
+}
+
+func (q query) filter(o order) (filter, error) {
+	f := filter{names: q["username"], owners: q["admin"], text: strings.ToLower(q.get("search"))}
+	if q["status"] != nil {
+		f.statuses = []string{q.get("status")}
+		if !slices.Contains(statuses, f.statuses[0]) {
+			return f, fmt.Errorf("there is no status %q", f.statuses[0])
+		}
+	}
+	for _, option := range o {
+		option = strings.TrimPrefix(option, "-")
+		f.keepsTerms = f.keepsTerms || option != "created_at"
+		f.keepsUse = f.keepsUse || option == "used_traffic"
+	}
+	return f, nil
+}
+
 // list reads the database outside any job, so it may show a change that has yet to be confirmed.
 func (s *server) list(c *call) (any, error) {
-	q := c.URL.Query()
-	offset, offsetErr := strconv.ParseUint(cmp.Or(q.Get("offset"), "0"), 10, 31)
-	limit, limitErr := strconv.ParseUint(cmp.Or(q.Get("limit"), "0"), 10, 31)
-	order := map[string]int{"": 1, "created_at": 1, "-created_at": -1}[q.Get("sort")]
-	switch {
-	case offsetErr != nil || limitErr != nil || limit > maxPage:
-		return nil, fmt.Errorf("offset and limit are whole numbers, and limit is %d at most", maxPage)
-	case order == 0:
-		return nil, errors.New("sort can be created_at or -created_at")
-	case q.Get("status") != "" && !slices.Contains(statuses, q.Get("status")):
-		return nil, fmt.Errorf("there is no status %q", q.Get("status"))
+	q, queryErr := c.query()
+	w, windowErr := q.window()
+	o, orderErr := q.order()
+	f, filterErr := q.filter(o)
+	if err := cmp.Or(queryErr, windowErr, orderErr, filterErr); err != nil {
+		return nil, err
+	} else if w.limit > maxPage {
+		return nil, fmt.Errorf("limit is %d at most", maxPage)
 	}
-	matches, err := s.search(c, q["username"], strings.ToLower(q.Get("search")), q.Get("status"))
+	matches, err := s.search(c.Context(), f)
 	if err != nil {
-		return nil, errors.Join(service.ErrUnavailable, err)
+		return nil, err
 	}
-	slices.SortFunc(matches, func(a, b match) int {
-		return order * cmp.Or(cmp.Compare(a.created, b.created), cmp.Compare(a.id, b.id))
-	})
+	slices.SortFunc(matches, o.compare)
 	out := page{Users: []*User{}, Total: len(matches)}
-	matches = matches[min(int(offset), len(matches)):]
-	if limit == 0 && len(matches) > maxPage {
+	matches = within(w, matches)
+	if len(matches) > maxPage {
 		return nil, fmt.Errorf("there are %d users: give a limit of %d at most, and an offset", out.Total, maxPage)
 	}
-	matches = matches[:min(int(cmp.Or(limit, maxPage)), len(matches))]
 	users, err := readMatches(s.service.Registrar(), matches)
 	if err != nil {
 		return nil, errors.Join(service.ErrUnavailable, err)
@@ -78,11 +137,20 @@ func readMatches(r *authority.Registrar, matches []match) (users []authority.Use
 		if err != nil {
 			return nil, err
 		}
-		if latest, err := find(r, u.Name); err != nil || latest.ID == u.ID || !issuedHere(r, u) || !issuedHere(r, latest) {
+		if !isSuperseded(r, u) {
 			users = append(users, u)
 		}
 	}
 	return users, nil
+}
+
+func isSuperseded(r *authority.Registrar, u authority.User) bool {
+	holders, _ := r.Holders(u.Name) // after an error there is none
+	latest, err := holder(holders)
+	if err != nil || latest.ID == u.ID {
+		return false
+	}
+	return issuedHere(r, u) && issuedHere(r, latest)
 }
 
 type useHandler = func(*authority.Registrar, authority.User, directory.Sums)
@@ -109,62 +177,4 @@ func (s *server) askEach(ctx context.Context, ask func(*service.Work, fleet.Acco
 		}
 	}
 	return nil
-}
-
-func (s *server) search(c *call, names []string, text, status string) (matches []match, err error) {
-	r, doubtful := s.service.Registrar(), []authority.User(nil)
-	add := func(u authority.User) { matches = append(matches, match{u.ID, u.Created().UnixNano()}) }
-	settle := func() error {
-		defer func() { doubtful = nil }()
-		return s.withUse(c.Context(), doubtful, func(_ *authority.Registrar, u authority.User, sums directory.Sums) {
-			if _, spent := charged(u.Account, sums[u.ID].Sum); spent == (status == limited) {
-				add(u)
-			}
-		})
-	}
-	err = s.eachUser(c.Context(), names, func(u authority.User) error {
-		var d details
-		if text != "" || status != "" && u.Expires.IsZero() { // opening them takes time
-			d = detailsOf(r, u)
-		}
-		switch byTerms := statusOfTerms(u, d); {
-		case u.Revoked || text != "" && !strings.Contains(strings.ToLower(u.Name+"\n"+d.Note), text):
-		case byTerms == active && u.QuotaMB > 0 && (status == active || status == limited): // its use decides
-			if doubtful = append(doubtful, u); len(doubtful) == askedAtOnce {
-				return settle()
-			}
-		case status == "" || status == byTerms:
-			add(u)
-		}
-		return nil
-	})
-	if err == nil {
-		err = settle()
-	}
-	return matches, err
-}
-
-// eachUser calls f for the named accounts, or with no names for all.
-func (s *server) eachUser(ctx context.Context, names []string, f func(authority.User) error) error {
-	if err := s.refresh(ctx); err != nil {
-		return err
-	}
-	r := s.service.Registrar()
-	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
-		u, err := find(r, name)
-		if err == nil {
-			err = f(u)
-		}
-		if err != nil && !errors.Is(err, errNotFound) {
-			return err
-		}
-	}
-	if len(names) > 0 {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, listLimit)
-	defer cancel()
-	return s.listing.Take(ctx, func() error {
-		return r.EachUser(func(u authority.User) error { return cmp.Or(ctx.Err(), f(u)) })
-	})
 }

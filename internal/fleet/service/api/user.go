@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 	"unicode/utf8"
 
@@ -28,6 +29,9 @@ type User struct {
 	Pool      string    `json:"pool"`
 	Note      string    `json:"note"`
 	CreatedAt time.Time `json:"created_at"`
+	Admin     *Admin    `json:"admin"`
+	// OnlineAt is the start of the hour of its last use, since exits keep nothing finer.
+	OnlineAt *time.Time `json:"online_at"`
 
 	HoldSeconds *uint64    `json:"on_hold_expire_duration"`
 	HoldTimeout *time.Time `json:"on_hold_timeout"`
@@ -44,7 +48,14 @@ type User struct {
 	Inbounds         struct{} `json:"inbounds"`
 	ExcludedInbounds struct{} `json:"excluded_inbounds"`
 
-	account fleet.Account
+	// These are always null.
+	SubUpdatedAt     *time.Time `json:"sub_updated_at"`
+	SubLastUserAgent *string    `json:"sub_last_user_agent"`
+	AutoDeleteDays   *int       `json:"auto_delete_in_days"`
+	NextPlan         *struct{}  `json:"next_plan"`
+
+	account authority.User
+	details details
 }
 
 // The statuses, and the ways in which a quota returns.
@@ -64,6 +75,9 @@ type details struct {
 	Limit      uint64 `json:"l,omitempty"`
 	Hold       hold   `json:"h,omitzero"`
 	IssuedHere bool   `json:"s,omitempty"`
+	// AnyCase says that its name was free in every spelling when it was issued.
+	AnyCase bool   `json:"c,omitempty"`
+	Owner   string `json:"o,omitempty"` // an admin's name
 }
 
 func detailsOf(r *authority.Registrar, u authority.User) (d details) {
@@ -98,9 +112,10 @@ func orNull(n uint64) *uint64 {
 func Describe(r *authority.Registrar, u authority.User) *User {
 	d := detailsOf(r, u)
 	out := &User{
-		Username: u.Name, ID: u.ID.String(), Status: statusOfTerms(u, d), Strategy: monthly, Pool: u.Pool, Note: d.Note,
+		Username: u.Name, ID: u.ID.String(), Status: statusAt(time.Now(), u, d, 0), Strategy: monthly, Pool: u.Pool, Note: d.Note,
 		Expire: orNull(uint64(max(u.Expires.Unix(), 0))), DataLimit: orNull(d.limit(u)), Devices: orNull(uint64(u.Devices)),
-		RateKbit: orNull(uint64(u.RateKbit)), CreatedAt: u.Created().Truncate(time.Second), Links: []string{}, account: u.Account,
+		RateKbit: orNull(uint64(u.RateKbit)), CreatedAt: u.Created().Truncate(time.Second), Links: []string{},
+		Admin: adminNamed(d.Owner), account: u, details: d,
 	}
 	if u.QuotaIsTotal {
 		out.Strategy = total
@@ -111,30 +126,36 @@ func Describe(r *authority.Registrar, u authority.User) *User {
 	return out
 }
 
-func statusOfTerms(u authority.User, d details) string {
-	switch {
-	case u.Revoked:
+// statusAt is an account's state in Marzban's words, given the bytes that count against its quota.
+func statusAt(now time.Time, u authority.User, d details, used uint64) string {
+	switch u.Lapse(now, u.Revoked, used) {
+	case fleet.LapseRevoked:
 		return revoked
-	case u.Suspended:
+	case fleet.LapseSuspended:
 		return disabled
-	case u.Expired(time.Now()):
+	case fleet.LapseExpired:
 		return expired
-	case d.Hold.Seconds > 0 && u.Expires.IsZero():
-		return onHold
+	case fleet.LapseSpent:
+		return limited
+	default:
+		if d.Hold.Seconds > 0 && u.Expires.IsZero() {
+			return onHold
+		}
+		return active
 	}
-	return active
 }
 
-func charged(a fleet.Account, sum usage.Sum) (used uint64, spent bool) {
-	used = sum.Charged(a, sheet.HourOf(time.Now()).Month().From)
-	return used, a.QuotaMB > 0 && used >= a.Quota()
+func charged(a fleet.Account, sum usage.Sum) uint64 {
+	return sum.Charged(a, sheet.HourOf(time.Now()).Month().From)
 }
 
 // WithUse adds what the exits have counted.
 func (u *User) WithUse(sum usage.Sum) *User {
-	used, spent := charged(u.account, sum)
-	if u.UsedTraffic, u.LifetimeUsedTraffic = &used, &sum.Total; spent && u.Status == active {
-		u.Status = limited
+	used := charged(u.account.Account, sum)
+	u.UsedTraffic, u.LifetimeUsedTraffic = &used, &sum.Total
+	u.Status = statusAt(time.Now(), u.account, u.details, used)
+	if sum.Last != sheet.Undated {
+		u.OnlineAt = new(slices.MaxFunc([]time.Time{sum.Last.Time(), u.CreatedAt}, time.Time.Compare))
 	}
 	return u
 }
@@ -158,25 +179,15 @@ type change struct {
 	Pool      *string `json:"pool"`
 	Note      *string `json:"note"`
 
-	HoldSeconds amount  `json:"on_hold_expire_duration"`
-	HoldTimeout *moment `json:"on_hold_timeout"`
-	usedBefore  uint64  // as a hold's Used
+	HoldSeconds amount `json:"on_hold_expire_duration"`
+	HoldTimeout moment `json:"on_hold_timeout"`
+	usedBefore  uint64 // as a hold's Used
 
 	NextPlan map[string]any `json:"next_plan"`
-}
 
-// An amount is bytes or seconds. Bots work those out in floating point, so it may have a fraction, which is dropped.
-type amount uint64
-
-func (a *amount) UnmarshalJSON(text []byte) error {
-	var f float64
-	if err := json.Unmarshal(text, &f); err != nil {
-		return err
-	} else if f < 0 || f >= 1<<53 {
-		return fmt.Errorf("%s is negative or too large", text)
-	}
-	*a = amount(f)
-	return nil
+	// These two are only for a new account.
+	AutoDeleteDays *float64 `json:"auto_delete_in_days"`
+	owner          string
 }
 
 const maxNote = 500

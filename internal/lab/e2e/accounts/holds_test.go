@@ -101,7 +101,7 @@ func TestASeizureForgivesNoUseAfterTheServicesReset(t *testing.T) {
 	})
 }
 
-func TestZeroLiftsAHoldsTimeoutAndNullLeavesIt(t *testing.T) {
+func TestZeroAndNullLeaveAHoldAsItIs(t *testing.T) {
 	testkit.Slow(t)
 	r := newRig(t)
 	r.serve(r.newKey("shop", "90d"))
@@ -109,7 +109,12 @@ func TestZeroLiftsAHoldsTimeoutAndNullLeavesIt(t *testing.T) {
 	if r.ok("PUT /api/user/ada", shop.Fields{"status": "on_hold", "on_hold_expire_duration": 90, "on_hold_timeout": nil}).HoldTimeout == nil {
 		t.Error("null lifted it")
 	}
-	if r.ok("PUT /api/user/ada", shop.Fields{"on_hold_timeout": 0}).HoldTimeout != nil {
-		t.Error("zero left it")
+	r.expect(422, "PUT /api/user/ada", shop.Fields{"expire": 4e9})
+	u := r.ok("PUT /api/user/ada", shop.Fields{"expire": 0, "on_hold_expire_duration": 0, "on_hold_timeout": 0})
+	if u.Status != "on_hold" || u.HoldTimeout == nil || *u.HoldSeconds != 90 {
+		t.Errorf("after zeros it is %+v", u)
+	}
+	if u := r.ok("PUT /api/user/ada", shop.Fields{"status": "active", "expire": 0}); u.Status != "active" || u.Expire != nil {
+		t.Errorf("made active with no expiry, it is %+v", u)
 	}
 }
