@@ -589,6 +589,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [A delegated key worked, and could not be revoked](bugs/a-key-that-could-not-be-revoked.md)
 - [The shop's links left out a mirror after a merge](bugs/a-mirror-that-the-shop-missed.md)
 - [The service stayed on a server that was made read-only](bugs/a-read-only-primary-kept-the-service.md)
+- [The API took a request and did something else](bugs/requests-that-were-half-read.md)
 - [A repeated request was refused, but its account stayed](bugs/a-refused-repeat-left-its-account.md)
 - [A killed extension counts twice when it is repeated](bugs/a-repeated-extension-counts-twice.md)
 - [A repeated seizure retired the replacement](bugs/a-seizure-that-hit-the-replacement.md)
