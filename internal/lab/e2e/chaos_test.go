@@ -24,11 +24,12 @@ func TestAShortChaosKeepsEveryPromise(t *testing.T) {
 	c.Faults = []string{"flows", "weather", "relays", "exits", "partitions", "clients"}
 	c.Binary, c.Exits, c.Relays, c.Seed = bedtest.Binary(t), 3, 8, 1
 	c.Policy, c.Dir = must(middlebox.Parse("clean,loss=10%,freeze=25%")), filepath.Join(t.ArtifactDir(), "run")
+	stalls := bedtest.WatchStalls(t)
 	result, err := chaos.Run(t.Context(), c)
 	if err != nil {
 		t.Error(err)
 	}
-	if result != nil && bedtest.MayStall(t, result.Report).Err("P1.prefix", "P1.reset", "P1.down", "P3.standby", "P4.abandon", "P5.apart") != nil {
+	if result != nil && stalls.WithoutExcusedStalls(t, result.Report).Err("P1.prefix", "P1.reset", "P1.down", "P3.standby", "P4.abandon", "P5.apart") != nil {
 		t.Error("a promise was broken, or not put to the test")
 		_ = result.Table(t.Output())
 	}

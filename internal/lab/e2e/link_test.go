@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -107,7 +106,7 @@ func TestMainJobOnHostile(t *testing.T) {
 	testbed.RankFirst() // waits for a core would be jitter, which hostile does not have
 	o := startOuting(t, "hostile")
 	o.user.Timeout = 4 * load.DefaultTimeout // so that each request's own time is known
-	began, length := time.Now(), 150*time.Second
+	began, length, stalls := time.Now(), 150*time.Second, bedtest.WatchStalls(t)
 	o.user.Run(t.Context(), load.MainJob, length, 1)
 	r := o.judge("P4", "P5")
 	forced, err := o.checker().ForcedWaits(o.client.Name)
@@ -129,10 +128,11 @@ func TestMainJobOnHostile(t *testing.T) {
 			}
 		}
 	}
-	if mbit := r.Download.Mbit * length.Seconds() / own(began, length).Seconds(); r.Err() != nil || mbit < 1 {
-		t.Errorf("%.1f Mbit/s: %v", mbit, r.Err())
-	} else if mbit < 5 {
-		testkit.KnownFailure(t, bedtest.SlowedByStalls, fmt.Sprintf("%.1f Mbit/s, and the goal is 5", mbit))
+	testkit.Check(t, r.Err())
+	mbit := r.Download.Mbit * length.Seconds() / own(began, length).Seconds()
+	rate := fmt.Sprintf("%.1f Mbit/s, and the goal is 5", mbit)
+	if mbit < 1 || mbit < 5 && !stalls.Excuses(t, rate) {
+		t.Error(rate)
 	}
 }
 
@@ -140,11 +140,7 @@ func TestAllFreezeTrickles(t *testing.T) {
 	o := setOut(t, "all-freeze", true)
 	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
 	defer cancel()
-	const size = 100_000
-	err := o.user.Download(ctx, size)
-	if got := o.user.Stats.Result().Download.Bytes; errors.Is(err, context.DeadlineExceeded) && got > size/2 && got < size {
-		testkit.KnownFailure(t, "where every connection freezes, heavy loss can waste several dials in a row", fmt.Sprint("four minutes brought ", got, " bytes"))
-	} else if err != nil || ctx.Err() != nil {
+	if err := o.user.Download(ctx, 100_000); err != nil || ctx.Err() != nil {
 		t.Errorf("the download did not end: %v", err)
 	}
 	o.await(report.FreezeDetected, 1, time.Second)
