@@ -28,6 +28,7 @@ Such a repeat also stamps the addition anew, which puts it after a setting that 
 
 Old additions are folded into a *carry*, and a merge drops the cells that the carry holds. Our first thought was one time below which everything is dropped. That would lose an extension that a folder had kept
 to itself for longer. The carry therefore names the last addition that it holds from each kind of writer, commands and the service. One folder's additions arrive in order, so a late one is above that mark.
+The marks were first inside the carry's value. A stale folder's new carry could then lower them, and holders kept different entries, though with the same expiry. They are now stamps of cells of their own, which no merge lowers.
 Only a writer that has just heard from the exits folds, since a stale one would drop what it had never seen.
 
 Each addition also writes the sum that its writer knew, which is what an exit of the fourth release obeys. That release's tallies are still read, and never written.
@@ -40,7 +41,7 @@ The API used to take a second `reset` or `revoke_sub` with no key within a minut
 or stays with its writer, and settings and pauses of 40 days come between. It runs 100 histories, or as many as `-histories` says. None of 10,000 ended wrong.
 Of 1,000, at least 20 end wrong if a repeat does not stamp its addition anew, and one if the carry has a single mark for both kinds of writer. Each of those has a test of its own too.
 
-A row with nothing but an expiry that is extended each month stays at 61 bytes. One that is extended every hour stays at 640.
+A row with nothing but an expiry that is extended each month stays at 62 bytes. One that is extended every hour stays at 641.
 
 ## What remains
 

@@ -55,6 +55,17 @@ func TestARowDoesNotGrowWithItsAdditions(t *testing.T) {
 	}
 }
 
+func TestAStaleFoldersNewExpiryBringsNoFoldedAdditionBack(t *testing.T) {
+	issued := NewCells(expiryCell(0, 3e9))
+	first := extended(issued, Service, 1, 1)
+	folded := extended(first, Service, 40*day, 1)
+	stale := issued.Merge(NewCells(issued.Setting([]Cell{expiryCell(41*day, 4e9)})...))
+	merged := folded.Merge(extended(stale, Commands, 42*day, 1))
+	if !merged.Covers(first) {
+		t.Error("a holder that has the first entry would keep it, and others have dropped it")
+	}
+}
+
 func TestTopUpsThatCrossAddUpToTheByte(t *testing.T) {
 	issued := NewCells(Cell{Quota, Issued, bigEndian(2)})
 	topUp := func(key, bytes uint64) Cells {

@@ -13,7 +13,7 @@ const (
 )
 
 // A carry is the value from which a term's additions start. Old additions are folded into it, and Merge then
-// drops their cells, so that a row does not grow with the years. Its cell has the numbers from value on, as uvarints.
+// drops their cells, so that a row does not grow with the years. Its cell has value, from and tallied, as uvarints.
 type carry struct {
 	term  Field
 	stamp uint64
@@ -22,6 +22,7 @@ type carry struct {
 	from  uint64 // the stamp of the setting on which value rests; additions before that are overruled
 	// folded has the stamp of each Writer's last addition that is in value. A folder can bring its own
 	// long after it made them, but brings them in order, so that none of them is below this unless it was seen.
+	// Each is stored as the stamp of an empty cell, so that no merge can lower it.
 	folded [2]uint64
 	// tallied has the seconds in each of the fourth release's tallies, as far as they are in value.
 	tallied [2]uint64
@@ -34,23 +35,40 @@ func carryField(term Field) Field {
 	return expiryCarry
 }
 
+func markField(term Field, by Writer) Field {
+	if term == Quota {
+		return quotaMarks + Field(by)
+	}
+	return expiryMarks + Field(by)
+}
+
+func (s Cells) mark(term Field, by Writer) uint64 {
+	c, _ := s.Get(markField(term, by))
+	return c.Stamp
+}
+
 func (s Cells) carry(term Field) carry {
 	c, _ := s.Get(carryField(term))
-	k := carry{term: term, stamp: c.Stamp}
-	readUvarints(c.Value, &k.value, &k.from, &k.folded[Commands], &k.folded[Service], &k.tallied[Commands], &k.tallied[Service])
+	k := carry{term: term, stamp: c.Stamp, folded: [2]uint64{s.mark(term, Commands), s.mark(term, Service)}}
+	readUvarints(c.Value, &k.value, &k.from, &k.tallied[Commands], &k.tallied[Service])
 	return k
 }
 
 func (k carry) cells() Cells {
-	value := uvarints(k.value, k.from, k.folded[Commands], k.folded[Service], k.tallied[Commands], k.tallied[Service])
-	return NewCells(Cell{carryField(k.term), k.stamp, value})
+	cells := []Cell{{carryField(k.term), k.stamp, uvarints(k.value, k.from, k.tallied[Commands], k.tallied[Service])}}
+	for by, mark := range k.folded {
+		if mark > 0 {
+			cells = append(cells, Cell{Field: markField(k.term, Writer(by)), Stamp: mark})
+		}
+	}
+	return NewCells(cells...)
 }
 
 func (k carry) holds(a Addition) bool { return a.Stamp <= k.folded[a.By] }
 
 // begun returns the carry for the first addition to a value that was written at a stamp.
 func (s Cells) begun(term Field, stamp, value uint64) carry {
-	k := carry{term: term, stamp: stamp, value: value, from: stamp, folded: s.carry(term).folded}
+	k := carry{term: term, stamp: stamp, value: value, from: stamp}
 	if term == Expires {
 		for by := range k.tallied {
 			_, own, _ := s.tally(extenderOf(Writer(by)))
@@ -123,7 +141,7 @@ func (s Cells) hasFolded(c Cell) bool {
 		return false
 	}
 	a := additionIn(c)
-	return s.carry(a.Term).holds(a)
+	return a.Stamp <= s.mark(a.Term, a.By)
 }
 
 // withoutFolded returns the cells but for those additions.
