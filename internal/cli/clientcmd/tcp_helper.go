@@ -39,7 +39,6 @@ users, as which the packaged units run. Stopping it ends the carriers that it to
 			return usertcp.Serve(cmd.Context(), config)
 		},
 	}
-	cmd.Flags().BoolVar(&config.Double, "double-resends", false, "send resends twice: better calls under heavy loss, but easy for a censor to spot")
 	cmd.Flags().StringArrayVar(&users, "user", nil, "also serve this `user`'s programs; may be repeated")
 	return cmd
 }

@@ -3,7 +3,6 @@ package bench
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os/exec"
 	"time"
 
@@ -58,7 +57,7 @@ func (t Tunnel) setUp(ctx context.Context, c testbed.NetworkConfig, s Scenario) 
 	}
 	// help starts a TCP helper. A build that has none does without.
 	help := func(n *testbed.Node, processes *[]*testbed.Process) error {
-		p, err := n.Host.Spawn(n.Name+".helper", exec.Command(n.Binary, "tcp-helper", fmt.Sprint("--double-resends=", t.helpers == doubling)))
+		p, err := n.Host.Spawn(n.Name+".helper", exec.Command(n.Binary, "tcp-helper"))
 		if err == nil {
 			*processes = append(*processes, p)
 		}

@@ -32,13 +32,12 @@ type privilege int
 
 const (
 	atRelays privilege = iota // as the packages set it up
-	doubling                  // at relays, with --double-resends
 	nowhere
 	atBothEnds
 )
 
 // privileges are suffixes of a Larchway's name.
-var privileges = map[string]privilege{"": atRelays, "double": doubling, "unprivileged": nowhere, "privileged": atBothEnds}
+var privileges = map[string]privilege{"": atRelays, "unprivileged": nowhere, "privileged": atBothEnds}
 
 //go:embed peers/*.toml
 var builtIn embed.FS
@@ -51,7 +50,7 @@ var ErrMissing = errors.New("not on PATH")
 
 // FindTunnel takes Self, a built-in peer's name, a peer's FILE.toml, or
 // NAME=PATH for another build of Larchway. A Larchway's name may end in
-// +privileged, +unprivileged or +double.
+// +privileged or +unprivileged.
 func FindTunnel(word string) (t Tunnel, err error) {
 	name, binary, isBuild := strings.Cut(word, "=")
 	base, suffix, _ := strings.Cut(name, "+")

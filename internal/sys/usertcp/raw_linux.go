@@ -69,6 +69,7 @@ type tap struct {
 	socket *rawSocket
 	peer   peer
 	to     poll.Sockaddr
+	ipv4   *ipv4Sender // nil over IPv6
 
 	mu      sync.Mutex
 	arrived sync.Cond
@@ -90,6 +91,11 @@ func openTap(fd int, local, remote netip.AddrPort) (*tap, error) {
 	t := &tap{peer: peer{remote.Addr(), uint32(remote.Port())<<16 | uint32(local.Port())}}
 	t.arrived.L = &t.mu
 	t.to.Set(netip.AddrPortFrom(remote.Addr(), 0), false)
+	if r.local.Is4() {
+		if t.ipv4, err = newIPv4Sender(fd, r.local, remote.Addr()); err != nil {
+			return nil, err
+		}
+	}
 
 	rawSockets.Lock()
 	defer rawSockets.Unlock()
@@ -112,9 +118,10 @@ func openTap(fd int, local, remote netip.AddrPort) (*tap, error) {
 
 // openRaw returns a socket that hears nothing yet.
 func openRaw(r route) (*rawSocket, error) {
-	family := unix.AF_INET6
+	// Either option keeps the kernel from fragmenting what we send.
+	family, level, whole := unix.AF_INET6, unix.IPPROTO_IPV6, unix.IPV6_DONTFRAG
 	if r.local.Is4() {
-		family = unix.AF_INET
+		family, level, whole = unix.AF_INET, unix.IPPROTO_IP, unix.IP_HDRINCL
 	}
 	fd, err := unix.Socket(family, unix.SOCK_RAW|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, unix.IPPROTO_TCP)
 	if err != nil {
@@ -132,6 +139,7 @@ func openRaw(r route) (*rawSocket, error) {
 	err = errors.Join(err,
 		attach(fd, bpf.RetConstant{}),
 		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_MARK, r.mark),
+		unix.SetsockoptInt(fd, level, whole, 1),
 		unix.BindToDevice(fd, r.device),
 		unix.Bind(fd, sockaddr(r.local)),
 	)
@@ -254,6 +262,11 @@ func (t *tap) write(segment []byte) {
 	t.mu.Unlock()
 	if closed {
 		return // the ports may be another connection's by now
+	}
+	if t.ipv4 != nil {
+		t.ipv4.mu.Lock()
+		defer t.ipv4.mu.Unlock()
+		segment = t.ipv4.wrapLocked(segment)
 	}
 	_ = t.socket.conn.Control(func(fd uintptr) {
 		_, _, _ = unix.RawSyscall6(unix.SYS_SENDTO, fd, uintptr(unsafe.Pointer(&segment[0])), uintptr(len(segment)), 0, uintptr(unsafe.Pointer(&t.to)), unix.SizeofSockaddrInet6)

@@ -34,6 +34,7 @@ type flight struct {
 	overtaken   bool // it was resent because a later one arrived
 	covered     bool // it was repeated with no sign of its loss
 	inherited   bool // the kernel sent it, and may have been told of its arrival
+	trial       bool // it is larger than the path is thought to take, and has been sent once
 	arrived     bool
 	train       *train
 	place       int           // in that
@@ -81,6 +82,8 @@ type sender struct {
 
 	repeater
 	bucket bucket
+	path   pathSize
+	rest   run // of a transmission that did not fit in one segment
 
 	credit int // bytes that may be resent
 	// most has arrived in one round trip, and reserve is what is left of that. It restarts
@@ -88,8 +91,6 @@ type sender struct {
 	most, reserve, round int
 	roundAt              time.Duration
 	anyOrder             bool // the peer reads out of order, so a hole holds nothing else up
-	double               bool
-	again                *flight // is to be sent once more
 	rate                 float64
 	pacer                pacing.Pacer
 	movedAt              time.Duration // when a segment was last known to have arrived
@@ -103,7 +104,7 @@ func newSender(s state) sender {
 	return sender{
 		echoedAt: never,
 		base:     s.SendNext, scale: s.SendScale, mss: s.MSS, edgeOfPeer: int64(s.SendWindow),
-		double: s.Double, credit: 2 * s.MSS, smoothed: s.RTT, margin: s.RTT / 8, info: Info{RTT: s.MinRTT, MinRTT: s.MinRTT},
+		credit: 2 * s.MSS, smoothed: s.RTT, margin: s.RTT / 8, info: Info{RTT: s.MinRTT, MinRTT: s.MinRTT},
 		rate: burst * float64(s.MSS) / max(s.RTT, time.Millisecond).Seconds(), sendAt: never,
 	}
 }
@@ -171,6 +172,7 @@ func (s *sender) remove(now time.Duration, x run, newest *flight) *flight {
 	for ; last < len(s.flights) && s.flights[last].end <= x.end; last++ {
 		f := s.flights[last]
 		f.arrived, s.movedAt = true, now
+		s.provePath(now, f)
 		s.bucket.arrived(now, f, f.resent || f.firstSerial < s.newest)
 		s.earn(now, int(f.end-f.start))
 		s.info.Delivered, s.info.Bytes = s.info.Delivered+1, s.info.Bytes-int(f.end-f.start)
@@ -235,6 +237,11 @@ func (s *sender) due(now, t time.Duration) bool {
 // nextSegment returns what to send now: resends first.
 func (s *sender) nextSegment(now, heardAt time.Duration) (offset int64, data []byte, fin, ok bool) {
 	s.sendAt = never
+	rest := run{max(s.rest.start, s.acked), s.rest.end}
+	s.rest = run{}
+	if rest.start < rest.end && now-heardAt <= s.timeout() { // one piece is enough to ask a silent peer
+		return s.segmentOf(s.firstPiece(rest))
+	}
 	for s.byTime.Len() > 0 && (s.byTime.At(0).arrived || s.byTime.At(0).number != s.byTime.At(0).serial) {
 		s.byTime.Pop()
 	}
@@ -251,19 +258,13 @@ func (s *sender) nextSegment(now, heardAt time.Duration) (offset int64, data []b
 		s.sendAt = s.pacer.Wake(now+lead) - lead
 		return 0, nil, false, false
 	}
-	f := s.again
-	if s.again = nil; f != nil && !f.arrived {
-		return s.transmit(now, f)
-	}
-	if f = s.nextLost(now, heardAt); s.double && len(s.flights) < thin {
-		s.again = f
-	}
+	f := s.nextLost(now, heardAt)
 	if f == nil {
 		f = s.nextNew(now, heardAt)
 	}
 	if f == nil {
 		if x, ok := s.nextRepeat(now); ok {
-			return s.segmentOf(x)
+			return s.segmentOf(s.firstPiece(x))
 		}
 		if len(s.flights) == 0 && s.unsent() > 0 && s.due(now, max(s.probeAt(heardAt), s.probedAt+s.timeout())) {
 			s.probedAt = now
@@ -277,7 +278,9 @@ func (s *sender) nextSegment(now, heardAt time.Duration) (offset int64, data []b
 	} else {
 		f.firstAt, f.firstSerial = now, s.serial
 		s.bucket.sent(now, f, gap)
-		s.planRepeats(now, f, s.firstRepeats)
+		if !f.trial {
+			s.planRepeats(now, f, s.firstRepeats)
+		}
 	}
 	s.byTime.Push(transmission{f, f.serial})
 	return s.transmit(now, f)
@@ -289,9 +292,14 @@ func (s *sender) transmit(now time.Duration, f *flight) (offset int64, data []by
 		x = s.collapse(f)
 	}
 	if f.resent {
+		f.trial = false
+		s.suspectPath(now, f, int(x.end-x.start))
 		s.credit, s.resentAt = max(s.credit-int(x.end-x.start), 0), now
 	}
 	s.pacer.Spend(now, int(x.end-x.start)+headers, s.rate)
+	if !f.trial {
+		x = s.firstPiece(x)
+	}
 	return s.segmentOf(x)
 }
 
@@ -300,7 +308,8 @@ func (s *sender) segmentOf(x run) (offset int64, data []byte, fin, ok bool) {
 }
 
 func (s *sender) nextNew(now, heardAt time.Duration) *flight {
-	size := min(int64(min(s.unsent(), s.mss)), s.edgeOfPeer-s.next)
+	room := min(int64(s.unsent()), s.edgeOfPeer-s.next)
+	size := min(room, int64(s.fit()))
 	if s.closing && s.next == s.written() {
 		size = 1
 	}
@@ -314,7 +323,11 @@ func (s *sender) nextNew(now, heardAt time.Duration) *flight {
 	if len(s.flights) == 0 {
 		s.busySince = now
 	}
-	f := &flight{run: run{s.next, s.next + size}}
+	trial := s.startTrial(now, int(room))
+	if trial {
+		size = int64(s.wider())
+	}
+	f := &flight{run: run{s.next, s.next + size}, trial: trial}
 	s.info.Bytes += int(size)
 	s.next, s.flights = f.end, append(s.flights, f)
 	return f

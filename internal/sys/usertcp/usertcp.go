@@ -41,8 +41,7 @@ type state struct {
 	Timestamp          uint32 // milliseconds
 	MSS                int    // less the timestamp option
 	RTT, MinRTT        time.Duration
-	Backlog, Unsent    int  // bytes that were not acknowledged, and how many of those were not sent
-	Double             bool // as in Config
+	Backlog, Unsent    int // bytes that were not acknowledged, and how many of those were not sent
 }
 
 // Info is a snapshot of the sending side. Counts run from the adoption.
@@ -118,8 +117,8 @@ func (m *machine) poll(now time.Duration, s *segment) bool {
 		offset = m.next
 	}
 	m.fill(now, s, offset)
-	s.data, s.fin, s.push = data, fin, len(data) > 0 && (len(data) < m.mss || offset+int64(len(data)) == m.written())
-	m.addAck(s, m.mss-len(data))
+	s.data, s.fin, s.push = data, fin, len(data) > 0 && (len(data) < m.fit() || offset+int64(len(data)) == m.written())
+	m.addAck(s, max(m.fit()-len(data), 0))
 	return true
 }
 

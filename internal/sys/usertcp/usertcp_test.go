@@ -35,6 +35,7 @@ type wire struct {
 	rate   float64       // of the first end's link, in bytes a second, or 0
 	queue  time.Duration // of that link, or 0 for an endless one
 	free   time.Duration
+	mtu    int  // larger packets vanish, if it is not 0
 	police bool // what that queue would hold passes at once
 	random *rand.Rand
 	flying map[time.Duration][2][][]byte
@@ -85,6 +86,9 @@ func (w *wire) flush(from int) {
 	var s segment
 	for e := w.ends[from]; e.poll(w.now, &s); e.segments++ {
 		left := w.now
+		if w.mtu > 0 && header.IPv6MinimumSize+len(e.encode(make([]byte, 1500), &s)) > w.mtu {
+			continue
+		}
 		if from == 0 && w.queue > 0 && w.free-w.now > w.queue {
 			continue
 		} else if from == 0 && w.rate > 0 {
