@@ -34,6 +34,7 @@ type ending struct {
 	interrupted bool    // its event waits for Abandon
 	rejected    bool    // an abort is the destination's fault
 	passedOn    *uint64 // what Abandon gave for the download's offset
+	fewer, more uint64  // what Doubt gave
 
 	// While a proxy rewrites the download, an event is only owed. It then states what was given.
 	rewriting, owed bool
@@ -160,10 +161,20 @@ func (c *Conn) Reject() {
 	}
 }
 
+// Doubt is for a proxy that cannot tell exactly what its application got, and comes before Abandon. The application
+// may have so many bytes fewer or more than the proxy counts, so the stream_reset event states both bounds.
+func (c *Conn) Doubt(fewer, more uint64) {
+	c.client.mu.Lock()
+	defer c.client.mu.Unlock()
+	c.fewer, c.more = fewer, more
+}
+
+func (c *Conn) inDoubtLocked() bool { return c.fewer > 0 || c.more > 0 }
+
 // Abandon is Abort for a proxy that has lost its application, and so never
 // passes on the last lost bytes that it read. The stream_reset event states what
 // the application did get. There is one even if the stream had arrived whole,
-// and a second if the first stated more. After Close, it only corrects the count.
+// and a second if the first stated too much. After Close, it only corrects the count.
 func (c *Conn) Abandon(lost uint64) error {
 	now := c.client.lock()
 	defer c.client.unlock(now)
@@ -171,7 +182,9 @@ func (c *Conn) Abandon(lost uint64) error {
 		return net.ErrClosed
 	}
 	passed := c.read - min(lost, c.read)
-	if c.passedOn = &passed; c.reset != nil && !c.interrupted && passed < c.reset.DownDelivered {
+	c.passedOn = &passed
+	logged := c.reset != nil && !c.interrupted
+	if logged && (passed < c.reset.DownDelivered || c.inDoubtLocked()) {
 		c.logResetLocked()
 	}
 	if c.closed {
@@ -241,6 +254,11 @@ func (c *Conn) logResetLocked() {
 	if c.given != nil {
 		reset.DownDelivered = *c.given
 	}
+	if c.inDoubtLocked() {
+		reset.DownAtMost = reset.DownDelivered + c.more
+		reset.DownDelivered -= min(reset.DownDelivered, c.fewer)
+		reset.DownExact = reset.DownAtMost == 0
+	}
 	c.client.events.add(Event{Name: report.StreamReset, Reason: c.reset.Reason, Reset: &reset})
 }
 
@@ -256,6 +274,7 @@ func (c *Conn) publicError(e *session.ResetError) *ResetError {
 		UpDelivered:   e.UpDelivered,
 		UpExact:       e.UpExact,
 		DownDelivered: e.DownDelivered,
+		DownExact:     true,
 	}}
 }
 

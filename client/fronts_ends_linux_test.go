@@ -166,6 +166,21 @@ func TestAStreamThatIsAbandonedAfterItsCloseStatesWhatWasPassedOn(t *testing.T) 
 	}
 }
 
+func TestAResetEventIsExactUnlessItsProxyIsInDoubt(t *testing.T) {
+	p := startProxy(t)
+	for _, c := range []struct{ fewer, more, least, most uint64 }{{0, 0, 4, 0}, {0, 3, 4, 7}, {4, 0, 0, 4}} {
+		near, far := pipe(t, p.Client)
+		ft.Send(t, far, "linelate")
+		ft.Expect(t, near, "linelate")
+		near.Doubt(c.fewer, c.more)
+		testkit.Check(t, near.Abandon(4))
+		e := testkit.Receive(t, p.resets)
+		if e.DownDelivered != c.least || e.DownAtMost != c.most || e.DownExact != (c.most == 0) {
+			t.Errorf("for %+v the event says %+v", c, *e.Reset)
+		}
+	}
+}
+
 func TestAResetEventCountsFromTheLastExchange(t *testing.T) {
 	p := startProxy(t)
 	near, far := pipe(t, p.Client)

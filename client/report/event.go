@@ -76,6 +76,9 @@ type Reset struct {
 	// otherwise at least. It is never below UpConfirmed.
 	UpDelivered uint64 `json:"up_delivered"`
 	UpExact     bool   `json:"up_exact"`
-	// DownDelivered is exactly how much of the download the client received.
+	// DownDelivered is how much of the download the program was given: exactly if
+	// DownExact, otherwise at least. Only then is DownAtMost set, to the upper bound.
 	DownDelivered uint64 `json:"down_delivered"`
+	DownExact     bool   `json:"down_exact"`
+	DownAtMost    uint64 `json:"down_at_most,omitempty"`
 }

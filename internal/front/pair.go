@@ -246,6 +246,21 @@ func (p *Pair) Reject() {
 	}
 }
 
+// A bounded is an App whose Cut may not know how many bytes the application got.
+type bounded interface {
+	Bounds() (least, most uint64)
+}
+
+// stateDoubt tells the stream how far the application's true count can be from acked.
+func (p *Pair) stateDoubt(acked uint64) {
+	app, isBounded := p.app.(bounded)
+	far, listens := p.far.(interface{ Doubt(fewer, more uint64) })
+	if isBounded && listens {
+		least, most := app.Bounds()
+		far.Doubt(acked-min(least, acked), max(most, acked)-acked)
+	}
+}
+
 // Cut resets both ends, once the application has all that was written.
 func (p *Pair) Cut() {
 	defer p.release()
@@ -253,6 +268,7 @@ func (p *Pair) Cut() {
 		p.awaitReader()
 	}
 	acked := p.cutApp()
+	p.stateDoubt(acked)
 	p.missed = p.app.Written() - min(acked, p.app.Written())
 	far, ok := p.far.(accountable)
 	if !ok {

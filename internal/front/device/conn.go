@@ -32,6 +32,7 @@ type conn struct {
 	receiving, sending bufferLoan
 	written            atomic.Uint64
 	closed             atomic.Bool
+	least, most        atomic.Uint64 // for Bounds
 
 	reading   sync.Mutex
 	packed    []byte // comes before what the stack holds
@@ -140,10 +141,15 @@ func (c *conn) Cut() uint64 {
 	for c.meter.awaitsReset() && ctxtime.Sleep(ctx, cutWait/30) {
 	}
 	p, _ := c.Progress()
+	c.least.Store(p.Acked)
+	c.most.Store(c.meter.mostReceived())
 	_ = c.Abort()
 	c.meter.link.enqueue(outgoing{reset: c.meter})
 	return p.Acked
 }
+
+// Bounds follows Cut. An application whose reset was lost, or that has fallen silent, may have more than it acknowledged.
+func (c *conn) Bounds() (least, most uint64) { return c.least.Load(), c.most.Load() }
 
 func (c *conn) WaitReadable() error {
 	return c.wait(waiter.ReadableEvents, func() bool {

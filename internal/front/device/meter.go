@@ -285,6 +285,16 @@ func (m *meter) awaitsReset() bool {
 	return !m.resetAt.IsZero() && !m.resetAcked && m.acked < min(m.sent, m.finSent)
 }
 
+// mostReceived returns how many bytes the application can have got.
+func (m *meter) mostReceived() uint64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.resetAcked {
+		return uint64(min(m.acked, m.finSent))
+	}
+	return uint64(min(m.sent, m.finSent))
+}
+
 // ended reports whether a FIN has arrived with all before it, and whether all that is read.
 func (m *meter) ended() (arrived, read bool) {
 	m.mu.Lock()

@@ -10,8 +10,6 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
 	"gvisor.dev/gvisor/pkg/waiter"
-
-	"larchway.example/larchway/internal/base/testkit"
 )
 
 func TestAProgramsResetSaysHowMuchItGot(t *testing.T) {
@@ -47,7 +45,7 @@ func (resetEndpoint) Abort()        {}
 func (resetEndpoint) Close()        {}
 
 // cutAfterResets returns what Cut counts of 100 bytes that the application has read, given its resets, 10 ms apart.
-func cutAfterResets(resets ...header.TCPFlags) uint64 {
+func cutAfterResets(resets ...header.TCPFlags) (n, most uint64) {
 	m := newMeter(&link{out: make(chan outgoing, 1)}, socketPair{})
 	m.open, m.sent = true, 100
 	for i, flags := range resets {
@@ -56,22 +54,24 @@ func cutAfterResets(resets ...header.TCPFlags) uint64 {
 		defer time.AfterFunc(time.Duration(i)*10*time.Millisecond, func() { m.inbound(segment) }).Stop()
 	}
 	synctest.Wait()
-	return (&conn{TCPConn: gonet.NewTCPConn(new(waiter.Queue), resetEndpoint{}), ep: resetEndpoint{}, meter: m}).Cut()
+	c := &conn{TCPConn: gonet.NewTCPConn(new(waiter.Queue), resetEndpoint{}), ep: resetEndpoint{}, meter: m}
+	n = c.Cut()
+	_, most = c.Bounds()
+	return n, most
 }
 
 func TestACutWaitsForAResetThatWasOvertaken(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		if n := cutAfterResets(header.TCPFlagRst, header.TCPFlagRst|header.TCPFlagAck); n != 100 {
-			t.Errorf("it counts %d bytes of the 100 that were read", n)
+		if n, most := cutAfterResets(header.TCPFlagRst, header.TCPFlagRst|header.TCPFlagAck); n != 100 || most != 100 {
+			t.Errorf("it counts %d to %d bytes of the 100 that were read", n, most)
 		}
 	})
 }
 
-func TestACutCountsWhatAGuestReadThoughItsResetIsLost(t *testing.T) {
-	testkit.KnownIssue(t, `it counts 0 bytes`, "down_delivered can be too low for a guest whose reset is lost")
+func TestACutBoundsWhatAGuestReadThoughItsResetIsLost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		if n := cutAfterResets(header.TCPFlagRst); n != 100 {
-			t.Errorf("it counts %d bytes of the 100 that were read", n)
+		if n, most := cutAfterResets(header.TCPFlagRst); n != 0 || most != 100 {
+			t.Errorf("it counts %d to %d bytes of the 100 that were read", n, most)
 		}
 	})
 }

@@ -403,6 +403,7 @@ var doctored = []struct {
 	{"FIN for a refusal", p1Reset, func(s story) { delete(s, "fetch dest"); s["fetch app"].Stream.Short = true }},
 	{"a reset that is not logged", p1Stated, func(s story) { delete(s, "first reset") }},
 	{"one log line for two resets", p1Stated, func(s story) { s.stream("twin", "fetch", 129, 133, history.Reset) }},
+	{"a bound where the download offset can be exact", p1Down, func(s story) { s["second reset"].Event.DownAtMost = 6000 }},
 	{"a download offset that is off by one", p1Down, func(s story) { s["second reset"].Event.DownDelivered++ }},
 	{"an upload offset above what arrived", p1Up, func(s story) { s["second reset"].Event.UpDelivered++ }},
 	{"an upload offset below a confirm", p1Up, func(s story) { e := s["second reset"].Event; e.UpDelivered, e.UpExact = 899, false }},

@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"net/netip"
 	"time"
 
 	"larchway.example/larchway/internal/lab/history"
@@ -80,11 +81,25 @@ func (c *client) atFailover(reset record, then, otherwise string) string {
 	return otherwise
 }
 
+// admitsRead reports whether an application that has read so many bytes fits a reset's count, or its bounds.
+func admitsRead(reset *history.Event, read int64) bool {
+	return reset.DownDelivered <= read && read <= max(reset.DownDelivered, reset.DownAtMost)
+}
+
+// isRemote reports whether an application's address may be another machine's, or a guest's.
+func isRemote(source string) bool {
+	addr, err := netip.ParseAddrPort(source)
+	return err == nil && !addr.Addr().IsLoopback()
+}
+
 // misstated returns the clause that reset breaks if it belongs to app, and how.
 func (c *client) misstated(app, reset record) (clause, how string) {
 	e := reset.Event
-	if e.DownDelivered != app.Stream.Read {
+	if !admitsRead(e, app.Stream.Read) {
 		return p1Down, fmt.Sprintf("the reset states %d bytes down, but the application read %d", e.DownDelivered, app.Stream.Read)
+	}
+	if e.DownAtMost > 0 && !isRemote(e.Source) {
+		return p1Down, fmt.Sprintf("the reset states only %d to %d bytes down, though the application is on the client's machine", e.DownDelivered, e.DownAtMost)
 	}
 	// What arrived is known exactly only if the destination read to the end.
 	least, most := int64(0), app.Stream.Wrote
@@ -130,7 +145,7 @@ func (m *matcher) candidates(app record) []record {
 func (m *matcher) match(app record, tried map[*history.Event]bool) bool {
 	var fitting []*history.Event
 	for _, r := range m.candidates(app) {
-		if tried[r.Event] || r.Event.DownDelivered != app.Stream.Read {
+		if tried[r.Event] || !admitsRead(r.Event, app.Stream.Read) {
 			continue
 		}
 		if clause, _ := m.c.misstated(app, r); clause != "" {
@@ -158,7 +173,7 @@ func (m *matcher) match(app record, tried map[*history.Event]bool) bool {
 func (m *matcher) blame(j *judge, app record) {
 	distance := func(r record) time.Duration {
 		d := r.Time.Sub(app.Time).Abs()
-		if r.Event.DownDelivered != app.Stream.Read {
+		if !admitsRead(r.Event, app.Stream.Read) {
 			d += time.Hour
 		}
 		return d

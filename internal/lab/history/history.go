@@ -122,6 +122,7 @@ type Event struct {
 	UpDelivered   int64  `json:"up_delivered,omitempty"`
 	UpExact       bool   `json:"up_exact,omitempty"`
 	DownDelivered int64  `json:"down_delivered,omitempty"`
+	DownAtMost    int64  `json:"down_at_most,omitempty"` // a reset without it is held to be exact
 }
 
 // A Flow is something that happened to one TCP or UDP flow at the middlebox.

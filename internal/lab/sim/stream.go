@@ -123,7 +123,7 @@ func (s *stream) handle(kind session.EventKind) {
 		e := s.Err()
 		s.client.log(report.Event{Name: report.StreamReset, Reason: e.Reason.String(), Reset: &report.Reset{
 			Stream: uint64(e.Stream), Source: strconv.Itoa(s.number),
-			UpConfirmed: e.UpConfirmed, UpDelivered: e.UpDelivered, UpExact: e.UpExact, DownDelivered: e.DownDelivered,
+			UpConfirmed: e.UpConfirmed, UpDelivered: e.UpDelivered, UpExact: e.UpExact, DownDelivered: e.DownDelivered, DownExact: true,
 		}})
 		s.end()
 	case session.StreamDone:

@@ -35,7 +35,7 @@ func TestCutCountsWhatAHalfClosedPeerRead(t *testing.T) {
 }
 
 // cutAfterAReset returns what Cut counts at 192.0.2.1 of 100 bytes that a peer has read, and not acknowledged before its reset.
-func cutAfterAReset(t *testing.T, from string) (n uint64) {
+func cutAfterAReset(t *testing.T, from string) (n, most uint64) {
 	machine, err := netns.New()
 	if err != nil {
 		t.Skip(err)
@@ -57,11 +57,13 @@ func cutAfterAReset(t *testing.T, from string) (n uint64) {
 	testkit.Must(c.Write(make([]byte, 100)))
 	testkit.Must(io.CopyN(io.Discard, peer, 100))
 	peer.Close()
-	return c.Cut()
+	n = c.Cut()
+	_, most = c.Bounds()
+	return n, most
 }
 
 func TestCutCountsWhatAPeerAtTheMachinesOwnAddressReadBeforeItsReset(t *testing.T) {
-	if n := cutAfterAReset(t, "192.0.2.1"); n != 100 {
-		t.Errorf("it counts %d bytes of the 100 that were read", n)
+	if n, most := cutAfterAReset(t, "192.0.2.1"); n != 100 || most != 100 {
+		t.Errorf("it counts %d to %d bytes of the 100 that were read", n, most)
 	}
 }

@@ -94,6 +94,8 @@ type Conn struct {
 	raw syscall.RawConn
 	// readable is the end of the last write before which a peer that had half-closed still held its socket.
 	readable atomic.Uint64
+	// least and most are what Bounds returns.
+	least, most atomic.Uint64
 }
 
 // addressed is the rest of a [net.Conn]. It lacks ReadFrom and WriteTo, through
@@ -286,15 +288,33 @@ func (c *Conn) Cut() (received uint64) {
 		k, err := c.kernelState()
 		return err != nil || !k.inFlight || !k.silent && time.Since(began) > cutGrace
 	})
-	// A reset acknowledges nothing, but within one machine all that was sent before it had arrived.
-	p, _ := c.Progress()
-	if k, _ := c.kernelState(); Exact() && k.closed && !k.resending && c.overLoopback() {
-		if c.PeerEnded() { // the last write may have caused the reset
-			return max(p.Acked, min(k.sent, c.readable.Load()))
-		}
-		return k.sent
+	least, most := c.countReceived()
+	c.least.Store(least)
+	c.most.Store(most)
+	if !Exact() {
+		return most
 	}
-	return p.Acked
+	return least
+}
+
+// Bounds returns the fewest and the most bytes that the peer can have received. It follows Cut, whose count is exact if they are equal.
+func (c *Conn) Bounds() (least, most uint64) { return c.least.Load(), c.most.Load() }
+
+func (c *Conn) countReceived() (least, most uint64) {
+	if !Exact() { // the reset may drop any byte that the kernel has taken
+		return 0, c.Written()
+	}
+	p, _ := c.Progress()
+	k, _ := c.kernelState()
+	if !k.closed || k.resending || !c.overLoopback() {
+		return p.Acked, max(p.Acked, k.sent)
+	}
+	// A reset acknowledges nothing, but within one machine all that was sent before it had arrived.
+	received := k.sent
+	if c.PeerEnded() { // the last write may have caused the reset
+		received = max(p.Acked, min(k.sent, c.readable.Load()))
+	}
+	return received, received
 }
 
 func (c *Conn) overLoopback() bool {
