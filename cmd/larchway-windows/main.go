@@ -19,11 +19,8 @@ import (
 	"larchway.example/larchway/internal/front/desktop"
 )
 
-const (
-	firstPort = 1080
-	// patience is for another copy of the app that is starting or quitting.
-	patience = 30 * time.Second
-)
+// patience is for another copy of the app that is starting or quitting.
+const patience = 30 * time.Second
 
 func main() {
 	flags := flag.NewFlagSet("", flag.ContinueOnError)
@@ -55,7 +52,7 @@ func run(background, quit bool) error {
 		return desktop.Quit(ctx, dir, desktop.Windows{})
 	}
 	core.TuneRuntime()
-	app, instance, err := desktop.Open(ctx, dir, desktop.Windows{}, firstPort)
+	app, instance, err := desktop.Open(ctx, dir, desktop.Windows{})
 	if err != nil {
 		return err
 	}

@@ -42,6 +42,10 @@ type System interface {
 	// Proxies returns the proxy setting of each connection that has one of its own, by name.
 	Proxies() (map[string]Proxy, error)
 	SetProxy(connection string, p Proxy) error
+	// Policy returns fs.ErrNotExist for one that is not set.
+	Policy(Policy) (string, error)
+	SetPolicy(p Policy, value string) error
+	RemovePolicy(Policy) error
 	// StartsAtLogin reports what SetStartAtLogin last set.
 	StartsAtLogin() bool
 	SetStartAtLogin(bool) error
@@ -77,15 +81,15 @@ type App struct {
 	failure  error // why the settings are not in force
 }
 
-// Start runs the app of a state folder, as its user last left it. It listens on
-// firstPort unless it has had another before. If the app is running already, the error is ErrRunning.
-func Start(dir string, system System, firstPort int) (*App, error) {
+// Start runs the app of a state folder, as its user last left it. It listens on the port
+// that it had before, or on any, since a page could look for a well-known one. If the app is running already, the error is ErrRunning.
+func Start(dir string, system System) (*App, error) {
 	lock, err := lockFolder(dir)
 	if err != nil {
 		return nil, err
 	}
 	a := &App{dir: dir, system: system, lock: lock, tunnel: tunnel{dir: dir}}
-	l, err := a.listen(firstPort)
+	l, err := a.listen()
 	if err != nil {
 		defer lock.Close()
 		return nil, errors.Join(err, a.systemProxy().restore())
@@ -104,8 +108,8 @@ func Start(dir string, system System, firstPort int) (*App, error) {
 	return a, nil
 }
 
-func loadSettings(dir string, firstPort int) (settings, error) {
-	s := settings{On: true, SystemProxy: true, Port: firstPort}
+func loadSettings(dir string) (settings, error) {
+	s := settings{On: true, SystemProxy: true}
 	err := statefile.Load(filepath.Join(dir, settingsFile), fileVersion, &s)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, statefile.ErrDamaged) { // three clicks replace them
 		err = nil
@@ -119,8 +123,8 @@ func (a *App) saveSettings() error {
 
 // listen opens the app's one port. If another program has it, the app moves for
 // good, since its user has no flag to give, and browsers remember the port.
-func (a *App) listen(firstPort int) (l *net.TCPListener, err error) {
-	if a.settings, err = loadSettings(a.dir, firstPort); err != nil {
+func (a *App) listen() (l *net.TCPListener, err error) {
+	if a.settings, err = loadSettings(a.dir); err != nil {
 		return nil, err
 	}
 	for _, port := range []int{a.settings.Port, 0} {

@@ -22,10 +22,12 @@ import (
 )
 
 type fakeSystem struct {
-	mu            sync.Mutex
-	proxies       map[string]Proxy
-	atLogin, once bool
-	refuses       string // a connection that cannot be changed
+	mu             sync.Mutex
+	proxies        map[string]Proxy
+	policies       map[Policy]string
+	guardsPolicies bool
+	atLogin, once  bool
+	refuses        string // a connection that cannot be changed
 }
 
 var usersOwn = map[string]Proxy{
@@ -33,7 +35,9 @@ var usersOwn = map[string]Proxy{
 	"PPPoE": {Flags: useDirect},
 }
 
-func newSystem() *fakeSystem { return &fakeSystem{proxies: maps.Clone(usersOwn), refuses: "none"} }
+func newSystem() *fakeSystem {
+	return &fakeSystem{proxies: maps.Clone(usersOwn), policies: map[Policy]string{}, refuses: "none"}
+}
 
 func (s *fakeSystem) Proxies() (map[string]Proxy, error) {
 	s.mu.Lock()
@@ -81,7 +85,7 @@ func newLinks(t *testing.T) (_, _ *string) {
 }
 
 func start(t *testing.T, dir string, system System) (app *App, quit func()) {
-	app = testkit.Must(Start(dir, system, 0))
+	app = testkit.Must(Start(dir, system))
 	quit = sync.OnceFunc(func() {
 		if err := app.Close(); err != nil {
 			t.Error(err)
@@ -203,7 +207,7 @@ func TestASecondCopyFindsTheFirstAndCanEndIt(t *testing.T) {
 	link, dir, system := newLink(t), t.TempDir(), newSystem()
 	app, quit := start(t, dir, system)
 	testkit.Check(t, app.Change(t.Context(), status.AppChange{Link: link}))
-	if second, found, err := Open(t.Context(), dir, system, 0); second != nil || found != app.Instance {
+	if second, found, err := Open(t.Context(), dir, system); second != nil || found != app.Instance {
 		t.Fatalf("found %v (%v), want %v", found, err, app.Instance)
 	}
 	go func() { <-app.Quitting(); quit() }()

@@ -86,9 +86,9 @@ func whileRunning(ctx context.Context, try func() error) error {
 }
 
 // Open is Start, except that for an app which is running already it returns only the Instance.
-func Open(ctx context.Context, dir string, system System, firstPort int) (app *App, i Instance, err error) {
+func Open(ctx context.Context, dir string, system System) (app *App, i Instance, err error) {
 	err = whileRunning(ctx, func() (err error) {
-		if app, err = Start(dir, system, firstPort); err == nil {
+		if app, err = Start(dir, system); err == nil {
 			i = app.Instance
 		} else if errors.Is(err, ErrRunning) {
 			if running, err := ask(ctx, dir, "{}"); err == nil {
@@ -112,7 +112,7 @@ func Quit(ctx context.Context, dir string, system System) error {
 			return err
 		}
 		defer lock.Close()
-		last, _ := loadSettings(dir, 0) // only a damaged record needs the port
+		last, _ := loadSettings(dir) // only a damaged record needs the port
 		return newSystemProxy(dir, system, last.Port).restore()
 	})
 }

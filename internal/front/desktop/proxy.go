@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -26,7 +27,8 @@ const (
 )
 
 // bypass has no pattern such as the usual "127.*", which would also match the name 127.censor.example.
-const bypass = "localhost;127.0.0.1;[::1];<local>"
+// Nor has it "<local>", which stands for any host with no dot, and so in some programs for every IPv6 address.
+const bypass = "localhost;127.0.0.1;[::1]"
 
 // systemProxy borrows the system's proxy setting. What was there is on the disk before
 // anything is changed, and stays there until all is back, so a crash at any point loses nothing.
@@ -41,6 +43,8 @@ type loan struct {
 	// Servers are the addresses that the app has set. It may have another after a crash.
 	Servers []string         `json:"servers"`
 	Former  map[string]Proxy `json:"former"` // by connection
+	// Policies were vacant when the app set them.
+	Policies []Policy `json:"policies,omitempty"`
 }
 
 func newSystemProxy(dir string, system System, port int) systemProxy {
@@ -53,6 +57,7 @@ func (s systemProxy) read() (loan, error) {
 	switch err := statefile.Load(s.path, fileVersion, &l); {
 	case errors.Is(err, statefile.ErrDamaged):
 		l.Servers = []string{s.server} // what was there is lost, but a dead proxy must not stay
+		l.Policies = slices.Collect(maps.Keys(callPolicies))
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return l, err
 	}
@@ -77,11 +82,17 @@ func (s systemProxy) take() error {
 	if !slices.Contains(l.Servers, s.server) {
 		l.Servers = append(l.Servers, s.server)
 	}
+	vacant := vacantPolicies(s.system)
+	for _, p := range vacant {
+		if !slices.Contains(l.Policies, p) {
+			l.Policies = append(l.Policies, p)
+		}
+	}
 	if err := statefile.Save(s.path, fileVersion, l); err != nil {
 		return err
 	}
 	// After a loss of power, browsers would be offline until somebody thought of starting the app.
-	err = s.system.SetStartOnce(true)
+	err = errors.Join(s.system.SetStartOnce(true), setPolicies(s.system, vacant))
 	for connection, p := range current {
 		err = errors.Join(err, s.system.SetProxy(connection, Proxy{useDirect | useServer, s.server, bypass, p.Script}))
 	}
@@ -95,6 +106,7 @@ func (s systemProxy) restore() error {
 		return err
 	}
 	current, err := s.system.Proxies()
+	err = errors.Join(err, removePolicies(s.system, l.Policies))
 	for connection, p := range current {
 		if slices.Contains(l.Servers, p.Server) {
 			former, known := l.Former[connection]

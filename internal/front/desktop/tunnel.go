@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"log"
+	"net/netip"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -111,10 +113,22 @@ func (t *tunnel) status() report.Status {
 }
 
 func (t *tunnel) Dial(ctx context.Context, to dest.Addr) (front.Stream, error) {
-	if r := t.current.Load(); r != nil {
+	r := t.current.Load()
+	if r == nil {
+		return nil, errOff
+	}
+	if to.IP.IsValid() || strings.Contains(to.Name, ".") {
 		return r.network.Dial(ctx, to)
 	}
-	return nil, errOff
+	// A name with no dot is a router's or a printer's, unless it leads to a public address.
+	return front.Direct{Permit: r.permitLocal}.Dial(ctx, to)
+}
+
+func (r *run) permitLocal(_ context.Context, _ dest.Addr, addr netip.Addr) error {
+	if addr.IsPrivate() || addr.IsLinkLocalUnicast() {
+		return nil
+	}
+	return front.Detour{Network: r.network}
 }
 
 func (t *tunnel) Associate(ctx context.Context, receive front.Receiver) (front.Association, error) {
