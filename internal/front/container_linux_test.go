@@ -174,7 +174,7 @@ func TestAResetWaitsForAReaderWhoseSocketCannotBeSeen(t *testing.T) {
 }
 
 func TestAChattyServerCostsAContainersClosedUploadNothing(t *testing.T) {
-	testkit.KnownIssue(t, `bytes came, and then`, "a container's closed upload can be cut if its server sends many times a second while other closed sockets linger")
+	testkit.Slow(t)
 	if ranOnOwnMachine(t) {
 		return
 	}

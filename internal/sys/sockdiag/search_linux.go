@@ -6,12 +6,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// Reading a table takes milliseconds, so it gets one part in tableShare of the time.
-	tableShare = 10
-	// tableCredit is for how long a connection can save its share up.
-	tableCredit = time.Second
-)
+// Reading a table takes milliseconds, so a copy is used for tableShare times as long as it took, unless a fresh one is needed.
+const tableShare = 10
 
 // A Search follows the other end of one TCP connection, also through the machine's NAT and into
 // another network namespace. The zero value is ready. It is not safe for concurrent use.
@@ -19,7 +15,6 @@ type Search struct {
 	place place
 	ends  ends   // as the socket itself has them
 	table string // that lists it, once it is in one
-	spent time.Time
 }
 
 type place int
@@ -32,21 +27,15 @@ const (
 )
 
 // Orphan reports whether the program has closed its socket. Only if thorough does it search
-// for one that it has yet to find, or read a table, and then only while that takes a small share of the time.
+// for one that it has yet to find, or read a table. That is slow, but an old answer would cut an upload.
 func (s *Search) Orphan(c Connection, thorough bool) bool {
 	if socket, ok := s.lookNear(c); ok {
 		return socket.Orphan
 	}
-	began := time.Now()
-	if !thorough || s.place == near || s.place == nowhere || s.spent.After(began) || !machineHasOrphans() {
+	if !thorough || s.place == near || s.place == nowhere || !machineHasOrphans() {
 		return false
 	}
-	socket := s.lookFar(began)
-	if oldest := began.Add(-tableCredit); s.spent.Before(oldest) {
-		s.spent = oldest
-	}
-	s.spent = s.spent.Add(tableShare * time.Since(began))
-	return socket.Orphan
+	return s.lookFar(time.Now()).Orphan
 }
 
 // Unread returns how many bytes the program had not read at some recent time after since, or zero if that cannot be seen.
