@@ -30,7 +30,9 @@ func TestAWriteAfterACutFailsThoughMuchIsUnread(t *testing.T) {
 
 func TestAResetDoesNotWaitForAGreetingThatHasJustCome(t *testing.T) {
 	testkit.KnownIssue(t, `a write would have succeeded`, "a write after a cut succeeds if all that its program has left unread came in the last 200 ms")
-	if took := quickestCut(t, 0); took >= 100*time.Millisecond {
+	if took := quickestCut(t, 0); took >= 400*time.Millisecond {
+		t.Errorf("the reset was held for %v, where 200 ms is usual", took)
+	} else if took >= 100*time.Millisecond {
 		t.Errorf("a write would have succeeded for %v", took)
 	}
 }

@@ -59,9 +59,12 @@ func fillKernel(t *testing.T, c *net.TCPConn) (sent int) {
 
 func greetClosedUpload(t *testing.T, c *net.TCPConn, app *front.Conn, p *front.Pair) {
 	sent := fillKernel(t, c)
+	arrived := app.Queued()
 	c.Close()
 	ft.Send(t, p.Down(), "hello")
-	if n, err := io.Copy(io.Discard, app); n != int64(sent) || err != nil {
+	if n, err := io.Copy(io.Discard, app); n == 0 || n < int64(arrived) || n > int64(sent) {
+		t.Errorf("the client's own kernel had %d bytes, and gave %d", arrived, n)
+	} else if n != int64(sent) || err != nil {
 		t.Errorf("%d of %d bytes came, and then %v", n, sent, err)
 	}
 }

@@ -20,8 +20,11 @@ func TestAProgramThatClosesWithBytesUnreadLosesNothingThatItWrote(t *testing.T) 
 		testkit.Check(t, c.SetDeadline(time.Now().Add(200*time.Millisecond)))
 		sent, _ = c.Write(make([]byte, 16<<20))
 	}
+	arrived := app.Queued()
 	c.Close()
-	if n, _ := io.Copy(io.Discard, app); n != int64(sent) {
+	if n, _ := io.Copy(io.Discard, app); n == 0 || n < int64(arrived) || n > int64(sent) {
+		t.Errorf("the client's own kernel had %d bytes, and gave %d", arrived, n)
+	} else if n != int64(sent) {
 		t.Errorf("%d came of the %d bytes that it wrote", n, sent)
 	}
 }

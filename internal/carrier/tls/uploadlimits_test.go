@@ -131,10 +131,14 @@ func TestFrequentFailuresOfACDNAreToldFromANarrowLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const span = 10 * time.Minute
 		random := rand.New(rand.NewPCG(0, 0))
-		if passed, _ := postFor(span, func() bool { return random.IntN(20) > 0 }); passed < int(span/longestGap) {
+		if passed, _ := postFor(span, func() bool { return random.IntN(20) > 0 }); passed < 2000 {
+			t.Errorf("with one failure in 20, the rate collapsed to %d, where it was 2,228", passed)
+		} else if passed < int(span/longestGap) {
 			t.Errorf("with one failure in 20, only %d uploads passed", passed)
 		}
-		if passed, failed := postFor(span, rate.NewLimiter(62, 20).Allow); failed > passed/25 {
+		if passed, failed := postFor(span, rate.NewLimiter(62, 20).Allow); passed < 35_000 || failed > passed/10 {
+			t.Errorf("at a limit of 62 a second, %d got through and %d failed, where it was 37,220 and 2,796", passed, failed)
+		} else if failed > passed/25 {
 			t.Errorf("at a limit of 62 a second, %d uploads passed and %d failed", passed, failed)
 		}
 	})
