@@ -10,7 +10,9 @@ import (
 // A governor that never competes keeps 13 ms of queue here.
 func TestJitterIsNotTakenForANeighbour(t *testing.T) {
 	testkit.Long(t)
-	if _, _, queue := (link{rate: 1e6, buffer: 5e5, jitter: 50 * time.Millisecond}).mean(4, 4); queue > 30*time.Millisecond {
+	if _, _, queue := (link{rate: 1e6, buffer: 5e5, jitter: 50 * time.Millisecond}).mean(4, 4); queue > 65*time.Millisecond {
+		t.Errorf("the queue has grown to %v, from 51 ms", queue)
+	} else if queue > 30*time.Millisecond {
 		t.Errorf("the mean queue was %v", queue)
 	}
 }

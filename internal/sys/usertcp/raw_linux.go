@@ -119,9 +119,9 @@ func openTap(fd int, local, remote netip.AddrPort) (*tap, error) {
 // openRaw returns a socket that hears nothing yet.
 func openRaw(r route) (*rawSocket, error) {
 	// Either option keeps the kernel from fragmenting what we send.
-	family, level, whole := unix.AF_INET6, unix.IPPROTO_IPV6, unix.IPV6_DONTFRAG
+	family, level, option, value := unix.AF_INET6, unix.IPPROTO_IPV6, unix.IPV6_MTU_DISCOVER, unix.IPV6_PMTUDISC_DO
 	if r.local.Is4() {
-		family, level, whole = unix.AF_INET, unix.IPPROTO_IP, unix.IP_HDRINCL
+		family, level, option, value = unix.AF_INET, unix.IPPROTO_IP, unix.IP_HDRINCL, 1
 	}
 	fd, err := unix.Socket(family, unix.SOCK_RAW|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, unix.IPPROTO_TCP)
 	if err != nil {
@@ -139,7 +139,7 @@ func openRaw(r route) (*rawSocket, error) {
 	err = errors.Join(err,
 		attach(fd, bpf.RetConstant{}),
 		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_MARK, r.mark),
-		unix.SetsockoptInt(fd, level, whole, 1),
+		unix.SetsockoptInt(fd, level, option, value),
 		unix.BindToDevice(fd, r.device),
 		unix.Bind(fd, sockaddr(r.local)),
 	)
