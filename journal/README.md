@@ -634,6 +634,9 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [The checker asked a dial of a client whose carriers worked](bugs/a-dial-asked-of-a-connected-client.md)
 - [The lab dated a dial late if another flow had just ended](bugs/a-flow-dated-by-anothers-end.md)
 - [Any failure counted as the expected one](bugs/any-failure-was-expected.md)
+- [TCP in user space sent IP fragments](bugs/fragments-from-user-space.md)
+- [`down_delivered` was called exact where it was not known](bugs/offsets-that-are-not-known.md)
+- [The Windows app's leaks](bugs/the-windows-apps-leaks.md)
 - [The storm broke clauses when the lab was short of CPU](bugs/a-storm-on-a-starved-lab.md)
 - [The checker missed two kinds of carrier that worked](bugs/the-checker-missed-working-carriers.md)
 - [Loosened tests, restored](loosened-tests-restored.md)

@@ -100,3 +100,9 @@ Both faults end as they would with no tunnel. `TestAGreetingCostsAClosedUploadNo
 By design, a container's upload can also be cut if its server has been sending many times a second while other closed sockets linger, since the tenth is then spent. `TestAChattyServerCostsAContainersClosedUploadNothing` is expected to fail.
 
 Each guest's address costs a scan of the processes, which is part of what slows a machine with many containers. `TestManyGuestsShareTheirScansOfTheProcesses` is expected to fail.
+
+## The tenth is gone
+
+A connection that had spent its tenth skipped the look, and so cut the upload. It now always looks, and `TestAChattyServerCostsAContainersClosedUploadNothing` passes.
+The price is a read of the table for each piece of a download that runs beside a busy upload, while some closed socket lingers. We have not measured that.
+The scans remain. A `sock_diag` socket in each namespace would replace the reads, but it needs `CAP_SYS_ADMIN`, which the client's units withhold.
