@@ -106,7 +106,8 @@ After a copy the client therefore keeps up its heartbeats for ten seconds, on th
 
 ## The simpler policy
 
-`--count-flows reported`, in `lab sim` and `lab scorecard`, counts only the flows that the client opens or revives and the moves that relays report. It holds one place while a flow is unanswered, and always lets an open flow ping.
+This policy lost and has been deleted. The last release that has it is commit 66f486e9, as `dial.CountReported` and as `--count-flows reported` in `lab sim` and `lab scorecard`.
+It counted only the flows that the client opened or revived and the moves that relays reported. It held one place while a flow was unanswered, and always let an open flow ping.
 Both policies with the censor's penalty of two minutes, over 200 seeds a row, in seconds:
 
 | Row, on `lossy` unless it says | `possible` (shipped) | Penalties a run | `reported` | Penalties a run | Its runs that broke P5 |

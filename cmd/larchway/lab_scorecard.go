@@ -9,7 +9,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"larchway.example/larchway/internal/dial"
 	"larchway.example/larchway/internal/lab/scorecard"
 	"larchway.example/larchway/internal/lab/sim"
 )
@@ -88,7 +87,6 @@ func init() {
 	flags.StringVar(&save, "save", "", "write the card to this `file`")
 	flags.StringVar(&against, "against", "", "compare with the card in this `file`")
 	flags.BoolVar(&full, "full", false, "print every measure's distribution")
-	flags.TextVar(&sweep.Options.Policy, "count-flows", dial.CountPossible, countFlowsUsage)
 	flags.BoolVar(&trace, "trace", false, "print every fault and event")
 	flags.BoolVar(&sweep.Options.Packets, "packets", false, "with --trace, print every packet too")
 	lab.AddCommand(cmd)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"larchway.example/larchway/internal/dial"
 	"larchway.example/larchway/internal/lab/history"
 	"larchway.example/larchway/internal/lab/sim"
 )
@@ -82,11 +81,8 @@ func init() {
 	flags.IntVar(&workers, "parallel", runtime.GOMAXPROCS(0), "runs at once")
 	flags.StringVar(&o.Network, "profile", "", "the network, in place of the scenario's choice")
 	flags.DurationVar(&o.Length, "for", 0, "how long faults go on, in place of the scenario's length")
-	flags.TextVar(&o.Policy, "count-flows", dial.CountPossible, countFlowsUsage)
 	flags.BoolVar(&trace, "trace", false, "print every fault and event")
 	flags.BoolVar(&o.Packets, "packets", false, "with --trace, print every packet too")
 	flags.StringVar(&historyFile, "history", "", "write the run's history to this `file`, for lab check")
 	lab.AddCommand(cmd)
 }
-
-const countFlowsUsage = "the `policy` for the limit of six: every flow that is possible, or only those opened or reported"

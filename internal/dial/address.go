@@ -89,9 +89,6 @@ func (b *Budget) Seen(now Time, f *Flow, source netip.AddrPort, at Time) (found 
 // countForgotten takes a sighting of f that may end a long silence of its uplink. If the link was broken on
 // this side of the censor, the censor has forgotten even the flows that went on sending, though the address is the same.
 func (b *Budget) countForgotten(now Time, f *Flow, address netip.Addr, at Time) {
-	if b.policy == CountReported {
-		return
-	}
 	forgottenBy := func(s *span, then Time) bool {
 		return s.on == f.on && s.address == address && s.unseenAt(min(then, at))
 	}
@@ -175,9 +172,7 @@ func (b *Budget) move(now Time, f *Flow, source netip.AddrPort) Finding {
 		earlier = append(earlier, now) // another flow was seen on an address in between
 	}
 	for _, date := range earlier {
-		if b.policy == CountPossible {
-			b.gate.insert(counted{date: date, since: never, moved: true})
-		}
+		b.gate.insert(counted{date: date, since: never, moved: true})
 	}
 	b.gate.hold(now)
 	b.changed(now)

@@ -11,41 +11,11 @@
 package dial
 
 import (
-	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"larchway.example/larchway/internal/carrier"
 )
-
-// A Policy says which flows a Budget counts.
-type Policy uint8
-
-const (
-	// CountPossible also counts the flows that a NAT may have made unseen. It keeps the limit.
-	CountPossible Policy = iota
-	// CountReported counts only the flows that the client opens or revives and the moves that
-	// relays report, and holds one place while any flow is unanswered. It shortens some waits.
-	// It is off because an unseen change of address can then show a censor a seventh flow.
-	// Only the lab turns it on, to compare the two; see journal/budget.md.
-	CountReported
-)
-
-var policyNames = [...]string{CountPossible: "possible", CountReported: "reported"}
-
-// MarshalText writes the policy's name.
-func (p Policy) MarshalText() ([]byte, error) { return []byte(policyNames[p]), nil }
-
-// UnmarshalText reads a policy's name.
-func (p *Policy) UnmarshalText(text []byte) error {
-	i := slices.Index(policyNames[:], string(text))
-	if i < 0 {
-		return fmt.Errorf("unknown policy %q: want %s", text, strings.Join(policyNames[:], " or "))
-	}
-	*p = Policy(i)
-	return nil
-}
 
 // A Budget counts the new flows of a whole client.
 type Budget struct {
@@ -54,7 +24,6 @@ type Budget struct {
 	// InUse is set while a user relies on the carriers, so that all their flows send.
 	InUse bool
 
-	policy   Policy
 	gate     Gate // dials, and the other flows that are new for certain
 	lastDial Time
 	saving
@@ -62,11 +31,8 @@ type Budget struct {
 
 // NewBudget returns the budget of a process that starts now with the gate of the one
 // before. It calls save whenever [Budget.Count] should be written down.
-func NewBudget(now Time, gate Gate, policy Policy, save func()) *Budget {
-	b := &Budget{policy: policy, gate: gate, saving: saving{save: save, started: now}}
-	if policy == CountReported {
-		b.gate.live = Live{}
-	}
+func NewBudget(now Time, gate Gate, save func()) *Budget {
+	b := &Budget{gate: gate, saving: saving{save: save, started: now}}
 	// A client that restarts within the minute may be doing so in an outage.
 	b.Uplink.outage = gate.Free(now) < Limit
 	for _, c := range gate.flows {

@@ -15,9 +15,9 @@ import (
 var home, away = netip.MustParseAddrPort("192.0.2.1:4000"), netip.MustParseAddrPort("198.51.100.1:4000")
 
 // working returns a budget with so many flows that a relay has just seen at home, and the time.
-func working(policy Policy, n int) (b *Budget, flows []*Flow, now Time) {
+func working(n int) (b *Budget, flows []*Flow, now Time) {
 	now = time.Hour
-	b = NewBudget(now, Gate{}, policy, func() {})
+	b = NewBudget(now, Gate{}, func() {})
 	for range n {
 		now += 2 * time.Second
 		f := b.Open(now, Traits{Movable: true, SilentFor: time.Second})
@@ -31,16 +31,13 @@ func working(policy Policy, n int) (b *Budget, flows []*Flow, now Time) {
 
 func TestAFlowThatSendsUnansweredHoldsAPlaceUntilItsAddressIsSeenAgain(t *testing.T) {
 	for _, c := range []struct {
-		policy        Policy
 		seenAt        netip.AddrPort
 		silent, after int // free places
 	}{
-		{CountPossible, home, 3, 4},
-		{CountPossible, away, 3, 2}, // the one that answered has moved, and so may the silent one
-		{CountReported, home, 4, 4},
-		{CountReported, away, 4, 3},
+		{home, 3, 4},
+		{away, 3, 2}, // the one that answered has moved, and so may the silent one
 	} {
-		b, flows, now := working(c.policy, 2)
+		b, flows, now := working(2)
 		b.Sent(now+time.Second, flows[0])
 		now += 3 * time.Second
 		silent := b.Worst(now).Free(now)
@@ -52,7 +49,7 @@ func TestAFlowThatSendsUnansweredHoldsAPlaceUntilItsAddressIsSeenAgain(t *testin
 }
 
 func TestADialThatIsNotPromisedLeavesTheProberAPlace(t *testing.T) {
-	b, flows, now := working(CountPossible, 5)
+	b, flows, now := working(5)
 	for _, f := range flows {
 		b.Abandoned(now, f)
 	}

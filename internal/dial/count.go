@@ -136,9 +136,6 @@ func (b *Budget) Count(now Time) Count {
 	if len(dates) == 0 && b.idleAsking(now) {
 		dates = append(dates, now+overdue) // after that, the count is saved with its span
 	}
-	if b.policy == CountReported {
-		return b.gate.Count(now)
-	}
 	c := b.gate.with(dates...).Count(now)
 	if c.Live = b.liveFlows(); u.any((*Flow).alive) {
 		c.Possible, c.Inherited = nil, append(c.Inherited, c.Possible...)

@@ -12,7 +12,7 @@ func TestAnInheritedCountHoldsAPromisedDialBackOnlyUntilAnOutage(t *testing.T) {
 	if g = g.Count(0).Restore(0, 0); g.room(0) == 0 {
 		t.Error("there is room while no outage excuses those flows")
 	}
-	b := NewBudget(0, g, CountPossible, func() {})
+	b := NewBudget(0, g, func() {})
 	b.Abandoned(0, new(Flow))
 	if g = b.Certain(); g.room(0) != 0 || g.Free(0) != 0 {
 		t.Errorf("in an outage there is room at %v, and %d places are free", g.room(0), g.Free(0))

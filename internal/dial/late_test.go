@@ -6,7 +6,7 @@ import (
 )
 
 func TestADialThatLeavesAfterItWasGivenUpCountsFromThen(t *testing.T) {
-	b, _, now := working(CountPossible, 0)
+	b, _, now := working(0)
 	b.Closed(now+time.Second, b.Open(now, Traits{}), Dropped)
 	left := now + 5*time.Second
 	b.LeftLate(left)

@@ -140,11 +140,8 @@ func (u *Uplink) LeftBehind(f *Flow) bool { return u.leftBehind(&f.span) }
 // counts reports whether s counts against a flow that starts now.
 func (u *Uplink) counts(s *span) bool { return s.unexcused() || !u.outage }
 
-// spans returns the open spans that the policy counts and that match, but for one flow's current one.
+// spans returns the open spans that match, but for one flow's current one.
 func (b *Budget) spans(now Time, besides *Flow, match func(*span) bool) (found []span) {
-	if b.policy == CountReported {
-		return nil
-	}
 	u := &b.Uplink
 	add := func(s span) {
 		if s.open(now) && match(&s) {

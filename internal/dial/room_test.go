@@ -19,7 +19,7 @@ func TestAnInheritedFlowHoldsItsPlaceButDoesNotPutOffThePromise(t *testing.T) {
 
 func TestASecondChangeOfRouteLeavesTheFirstExplained(t *testing.T) {
 	const s = time.Second
-	b := NewBudget(0, Gate{}, CountPossible, func() {})
+	b := NewBudget(0, Gate{}, func() {})
 	u := &b.Uplink
 	for flow := range mostOpen { // an idle session's flows, silent since the machine's address went
 		u.past = append(u.past, span{flow: flow, address: netip.MustParseAddr("192.0.2.1"), verified: s, first: 2 * s, last: 3 * s, unexcusedAt: 3 * s})

@@ -67,9 +67,6 @@ func (b *Budget) Opens(now Time, need Need) Time {
 	if !need.Elsewhere {
 		held = b.heldPlace(now, nil)
 	}
-	if b.policy == CountReported && u.any(func(f *Flow) bool { return f.Movable && f.Unanswered() && now > f.verified+overdue }) {
-		held = []Time{now}
-	}
 	// Beside a flow that could be asked or moved, the last place of a reserve must be there whatever a NAT has done.
 	last := 0
 	if u.any(func(f *Flow) bool { return f.Movable && f.alive() }) {
@@ -109,7 +106,7 @@ func (b *Budget) heldPlace(now Time, asker *Flow) []Time {
 	u := &b.Uplink
 	f := u.prober
 	switch {
-	case !u.outage || !u.holdsPlace || f == asker || b.policy == CountReported:
+	case !u.outage || !u.holdsPlace || f == asker:
 		return nil
 	case f.Forgotten(now) || f.unexcused() && f.open(now):
 		return nil
@@ -162,9 +159,7 @@ func (b *Budget) Affords(at Time, use Use) bool {
 			g.charge(at, at)
 		}
 	}
-	if b.policy == CountPossible {
-		g = g.with(possibleFlows(append(spans, b.spans(at, prober, u.counts)...)...)...)
-	}
+	g = g.with(possibleFlows(append(spans, b.spans(at, prober, u.counts)...)...)...)
 	if !use.Elsewhere {
 		g = g.with(b.heldPlace(at, prober)...)
 	}
@@ -187,9 +182,6 @@ func (b *Budget) AffordsAt(from Time, use Use) Time {
 
 // Fits returns when f may send, by the count alone, although that may begin a new flow.
 func (b *Budget) Fits(now Time, f *Flow) Time {
-	if b.policy == CountReported {
-		return now
-	}
 	own := f.current(now)
 	if f.stage == established {
 		own = f.probing(now)
@@ -249,13 +241,13 @@ func (b *Budget) MayProbe(now Time, f *Flow) bool {
 	if f.Forgotten(now) {
 		return now > f.sent+NATTimeout+2*Gap && b.Affords(now, Use{Probe: true})
 	}
-	return b.policy == CountReported || b.Affords(now, Use{Probe: true})
+	return b.Affords(now, Use{Probe: true})
 }
 
 // MayAnswer reports whether the parked flow f may send a burst, since its relay is being heard.
 // That needs only one place, because the NAT has evidently kept the flow until now.
 func (b *Budget) MayAnswer(now Time, f *Flow) bool {
-	return max(b.fits(now, f, f.answering(now)), b.apart(now, f)) <= now || b.policy == CountReported && b.apart(now, f) <= now
+	return max(b.fits(now, f, f.answering(now)), b.apart(now, f)) <= now
 }
 
 // answering is probing, for a packet that adds no possible flow to one that is counted.

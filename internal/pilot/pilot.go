@@ -60,8 +60,6 @@ type Config struct {
 	SaveData bool
 	// Standby keeps a carrier ready on a second uplink. With Both as well, long transfers use it too.
 	Standby, Both bool
-	// Policy says which flows count as dials. Only the lab sets it.
-	Policy dial.Policy
 }
 
 // An OutputKind says what the driver must do with an Output.
@@ -151,7 +149,7 @@ func New(now Time, c Config) *Pilot {
 		trial: trial{proven: c.Invite}, activity: activity{since: now, saveData: c.SaveData}, dirty: true, wake: session.Never,
 		uplinks: uplinks{standby: c.Standby, both: c.Both},
 	}
-	p.pool = pool.New(now, dial.NewBudget(now, c.Gate, c.Policy, func() { p.outputs.Push(Output{Kind: SaveGate}) }), owner{p}, p.rng)
+	p.pool = pool.New(now, dial.NewBudget(now, c.Gate, func() { p.outputs.Push(Output{Kind: SaveGate}) }), owner{p}, p.rng)
 	p.history = dialer.NewHistory(c.Memory.Record.Shifted(now), p.rng.Uint64())
 	p.joins = joiner.NewTable(host{p})
 	p.sessions = failover.New(now, failover.Config{Host: host{p}, Directory: p.dir, Joins: p.joins, Pool: c.Pool, Random: p.rng})

@@ -72,7 +72,7 @@ func (c *client) start(unreadable bool) {
 	w := c.w
 	r := &clientRun{process: w.newProcess(), client: c, w: w, pool: budget.NewPool(8 << 20)}
 	r.clock = middlebox.Clock(w.Link(c.working).Drift)
-	config := pilot.Config{SaveData: c.quirks.SaveData, Standby: c.quirks.Standby, Both: c.quirks.Both, Policy: w.options.Policy, Invite: c.invite, Pool: r.pool, Gate: dial.SpentGate(r.Now())}
+	config := pilot.Config{SaveData: c.quirks.SaveData, Standby: c.quirks.Standby, Both: c.quirks.Both, Invite: c.invite, Pool: r.pool, Gate: dial.SpentGate(r.Now())}
 	if !unreadable {
 		config.Gate, config.Memory = c.gate.Restore(r.Now(), w.Now-c.gateAt), c.memory
 		config.Memory.Record = c.memory.Record.Shifted(c.memoryAt - w.Now)

@@ -21,7 +21,6 @@ import (
 	"time"
 
 	"larchway.example/larchway/client/report"
-	"larchway.example/larchway/internal/dial"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/lab/check"
 	"larchway.example/larchway/internal/lab/history"
@@ -46,7 +45,6 @@ type Options struct {
 	Trace   io.Writer     // gets every fault and event
 	Packets bool          // and every packet
 	History *history.Writer
-	Policy  dial.Policy // of the clients' budgets
 }
 
 // Result is the outcome of one run.

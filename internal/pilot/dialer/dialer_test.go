@@ -41,7 +41,7 @@ func newSituation(luck uint64, advised ...ways.Advice) *Situation {
 		l.relays, l.advice[relay(i)] = append(l.relays, fleet.Relay{Addr: relay(i)}), a
 	}
 	random := rand.New(rand.NewPCG(luck, 0))
-	return &Situation{Now: time.Second, Pool: pool.New(0, dial.NewBudget(0, dial.Gate{}, dial.CountPossible, func() {}), l, random), History: NewHistory(ways.Record{}, random.Uint64()), Directory: l}
+	return &Situation{Now: time.Second, Pool: pool.New(0, dial.NewBudget(0, dial.Gate{}, func() {}), l, random), History: NewHistory(ways.Record{}, random.Uint64()), Directory: l}
 }
 
 // order returns the relays as they would be chosen, one after another.

@@ -10,7 +10,7 @@ import (
 )
 
 func emptyPool(now Time) *Pool {
-	return New(now, dial.NewBudget(now, dial.Gate{}, dial.CountPossible, func() {}), deafOwner{}, rand.New(rand.NewPCG(1, 1)))
+	return New(now, dial.NewBudget(now, dial.Gate{}, func() {}), deafOwner{}, rand.New(rand.NewPCG(1, 1)))
 }
 
 func TestShortPausesThatAddUpAreNoSilence(t *testing.T) {

@@ -28,7 +28,7 @@ func (e *echo) Send(_ *Carrier, m carrier.Message) {
 // round trip, and reports whether its tls carrier has lived through that.
 func download(seed uint64) func(rtt, length time.Duration) bool {
 	e := &echo{now: time.Hour}
-	p := New(e.now, dial.NewBudget(e.now, dial.Gate{}, dial.CountPossible, func() {}), e, rand.New(rand.NewPCG(seed, 1)))
+	p := New(e.now, dial.NewBudget(e.now, dial.Gate{}, func() {}), e, rand.New(rand.NewPCG(seed, 1)))
 	c := p.Add(e.now, Dial{Kind: carrier.TLS})
 	p.Up(e.now, c)
 	c.Path, c.Validated = Delivers, true
@@ -51,7 +51,7 @@ func download(seed uint64) func(rtt, length time.Duration) bool {
 // Its last pings before the freeze wait in a throttle's queue, and their pongs revive it.
 func TestPongsFromBeforeARevivalGiveACarrierNoMoreTime(t *testing.T) {
 	e := &echo{now: time.Hour}
-	p := New(e.now, dial.NewBudget(e.now, dial.Gate{}, dial.CountPossible, func() {}), e, rand.New(rand.NewPCG(1, 1)))
+	p := New(e.now, dial.NewBudget(e.now, dial.Gate{}, func() {}), e, rand.New(rand.NewPCG(1, 1)))
 	c := p.Add(e.now, Dial{Kind: carrier.QUIC})
 	p.Up(e.now, c)
 	c.Path, c.Validated = Delivers, true

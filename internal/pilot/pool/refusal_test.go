@@ -33,7 +33,7 @@ func TestADialThatRepeatedAndWasRefusedKeepsASecondPlace(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			now, source := time.Hour, netip.MustParseAddrPort("192.0.2.1:4000")
-			p := New(now, dial.NewBudget(now, dial.Gate{}, dial.CountPossible, func() {}), deafOwner{}, rand.New(rand.NewPCG(1, 1)))
+			p := New(now, dial.NewBudget(now, dial.Gate{}, func() {}), deafOwner{}, rand.New(rand.NewPCG(1, 1)))
 			working := p.Add(now, Dial{Kind: carrier.TLS})
 			p.Up(now, working)
 			p.seen(now, working, source, now)

@@ -12,7 +12,7 @@ import (
 func TestALateAnswerRevivesAStrandedCarrierOnlyIfItMaySend(t *testing.T) {
 	for _, parked := range []bool{false, true} {
 		now := time.Hour
-		p := New(now, dial.NewBudget(now, dial.Gate{}, dial.CountPossible, func() {}), deafOwner{}, rand.New(rand.NewPCG(1, 1)))
+		p := New(now, dial.NewBudget(now, dial.Gate{}, func() {}), deafOwner{}, rand.New(rand.NewPCG(1, 1)))
 		var c *Carrier
 		for id := range dial.UplinkID(2) {
 			c = p.Add(now, Dial{Kind: carrier.QUIC, Uplink: id})

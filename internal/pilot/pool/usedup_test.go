@@ -28,7 +28,7 @@ func TestAConnectionThatACDNUsedUpCountsAgainstItsRelayOnlyIfItWasShort(t *testi
 		{15 * time.Second, io.EOF, true},
 	} {
 		now, owner := time.Hour, &blameRecorder{}
-		p := New(now, dial.NewBudget(now, dial.Gate{}, dial.CountPossible, func() {}), owner, rand.New(rand.NewPCG(1, 1)))
+		p := New(now, dial.NewBudget(now, dial.Gate{}, func() {}), owner, rand.New(rand.NewPCG(1, 1)))
 		working := p.Add(now, Dial{Kind: carrier.TLS})
 		p.Up(now, working)
 		now += 2 * time.Second

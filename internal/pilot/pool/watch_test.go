@@ -13,7 +13,7 @@ import (
 func TestAPongOnTLSVouchesForNothingThatFollowedItsPing(t *testing.T) {
 	for _, followed := range []bool{false, true} {
 		now := time.Hour
-		p := New(now, dial.NewBudget(now, dial.Gate{}, dial.CountPossible, func() {}), deafOwner{}, rand.New(rand.NewPCG(1, 1)))
+		p := New(now, dial.NewBudget(now, dial.Gate{}, func() {}), deafOwner{}, rand.New(rand.NewPCG(1, 1)))
 		c := p.Add(now, Dial{Kind: carrier.TLS})
 		p.Up(now, c)
 		now += time.Second
