@@ -41,14 +41,16 @@ type dialSocket struct {
 const longestHold, holdPoll = 3 * time.Second, 5 * time.Millisecond
 
 func (c *Client) startDialLocked(out pilot.Output) {
+	open, cancel := context.WithCancel(context.Background())
 	// The time-out starts here, because the gate has already dated the dial by it.
-	ctx, cancel := context.WithTimeout(context.Background(), carrier.DialTimeout)
+	ctx, stop := context.WithTimeout(open, carrier.DialTimeout)
 	l := &link{client: c, id: out.Carrier, source: out.Route.Source, cancel: cancel, pump: pump.New[lane](pumpQueue)}
 	c.links = append(c.links, l)
 	c.uplinks.Dialled(out.Route)
 	uplinks := c.uplinks
 	c.busy.Go(func() {
 		defer cancel()
+		defer stop()
 		defer l.sent() // if no packet has left by then, none will
 		switch out.Kind {
 		case pilot.FindPrefix:
@@ -56,7 +58,7 @@ func (c *Client) startDialLocked(out pilot.Output) {
 		case pilot.Mirror:
 			l.fetchMirror(ctx, &uplinks, out)
 		default:
-			l.dial(ctx, &uplinks, out)
+			l.dial(open, ctx, &uplinks, out)
 		}
 	})
 }
@@ -96,7 +98,8 @@ func (l *link) findPrefix(ctx context.Context, uplinks *uplink.Finder) {
 	l.client.pilot.HandleErrand(now, l.id, err == nil)
 }
 
-func (l *link) dial(ctx context.Context, uplinks *uplink.Finder, out pilot.Output) {
+// dial must have its first answer before unanswered ends. The handshake may then go on until ctx does.
+func (l *link) dial(ctx, unanswered context.Context, uplinks *uplink.Finder, out pilot.Output) {
 	c, target := l.client, *out.Target
 	if via := out.Route.Via; via.IsValid() {
 		target.ServerName, target.Addr = login.ServerName(target), netip.AddrPortFrom(via, target.Addr.Port())
@@ -104,10 +107,11 @@ func (l *link) dial(ctx context.Context, uplinks *uplink.Finder, out pilot.Outpu
 	if uplinks.Unreachable(target.Addr.Addr()) {
 		l.Ended(pilot.ErrNoRoute)
 	}
-	if !l.start(ctx) {
+	if !l.start(unanswered) {
 		return
 	}
 
+	answerBy, _ := unanswered.Deadline()
 	conn, err := outgoing.Dial(ctx, target, carrier.Options{
 		Control:   l.notingSocket(uplinks.ControlFor(out.Route)),
 		LocalAddr: c.config.LocalAddr,
@@ -120,6 +124,7 @@ func (l *link) dial(ctx context.Context, uplinks *uplink.Finder, out pilot.Outpu
 		Lean:      out.Lean,
 		Patient:   out.Patient,
 		Longer:    out.Longer,
+		AnswerBy:  answerBy,
 		Lossy:     out.Lossy,
 		Lossless:  out.Lossless,
 		Early:     true,

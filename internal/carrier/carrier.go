@@ -15,8 +15,10 @@ import (
 )
 
 const (
-	// DialTimeout is how long a handshake may take.
+	// DialTimeout is how long a dial may go unanswered, and how long its handshake may take on most links.
 	DialTimeout = 10 * time.Second
+	// LongestHandshake is how long it may take on the slowest. That is less than a NAT remembers a flow.
+	LongestHandshake = 25 * time.Second
 	// IdleTimeout is how long a relay keeps a carrier on which it hears nothing.
 	// It outlasts a session's five-minute wait, so that a carrier can come back
 	// from an outage without a dial. Carriers send no keep-alives of their own.
@@ -24,6 +26,12 @@ const (
 	// CrowdedTimeout replaces it while the relay is full. A client that is still there is heard more often.
 	CrowdedTimeout = 35 * time.Second
 )
+
+// HandshakeTimeout returns how long after its start a dial is given up whose first answer took so long.
+func HandshakeTimeout(firstAnswer time.Duration) time.Duration {
+	const roundTrips = 4 // TCP, TLS, the request, and one to spare
+	return min(max(roundTrips*firstAnswer, DialTimeout), LongestHandshake)
+}
 
 // Errors that callers may want to tell apart. A Dial that runs out of time
 // returns one that matches context.DeadlineExceeded.
@@ -91,6 +99,8 @@ type Options struct {
 	Patient bool
 	// Longer is added to its first second, for a link whose round trip takes about as long.
 	Longer time.Duration
+	// AnswerBy, if it is set, gives an unanswered dial up sooner than DialTimeout would.
+	AnswerBy time.Time
 	// Lossy says that the link is known to lose packets, so a quic dial sends copies
 	// from the start. Otherwise it does so once it has lost one itself.
 	Lossy bool
@@ -163,4 +173,13 @@ type Server interface {
 	Disconnect(id ID)
 	// Close ends every carrier, and returns after the last call to the handler.
 	Close() error
+}
+
+// AnswerDeadline returns when a dial that began at that time is given up, unless it has been answered.
+func (o Options) AnswerDeadline(began time.Time) time.Time {
+	deadline := began.Add(DialTimeout)
+	if !o.AnswerBy.IsZero() && o.AnswerBy.Before(deadline) {
+		return o.AnswerBy
+	}
+	return deadline
 }

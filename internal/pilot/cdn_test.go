@@ -38,10 +38,7 @@ func TestALastCallReachesACDNThatAloneIsLeft(t *testing.T) { outlastsWithOnlyTLS
 
 func outlastsWithOnlyTLS(t *testing.T, byCDN bool) {
 	testkit.Slow(t)
-	outages := map[string]time.Duration{"clean": 300 * second, "clean,block-udp=true": 300 * second}
-	if byCDN { // TestASlowLastCallGetsPastABlockedCDNWithoutUDP has the other case
-		outages["clean,rtt=900ms"] = 290 * second
-	}
+	outages := map[string]time.Duration{"clean": 300 * second, "clean,block-udp=true": 300 * second, "clean,rtt=900ms": 290 * second}
 	for network, longest := range outages {
 		for _, d := range []time.Duration{240 * second, longest} {
 			t.Run(fmt.Sprint(network, " ", d), func(t *testing.T) {
@@ -57,18 +54,32 @@ func outlastsWithOnlyTLS(t *testing.T, byCDN bool) {
 }
 
 func TestASlowLastCallGetsPastABlockedCDNWithoutUDP(t *testing.T) {
-	testkit.KnownIssue(t, `the state is expired|no word of the session`, "on a slow or lossy link, or with two uplinks, a session can expire if both UDP and a CDN are blocked during its outage")
 	w := newWorld(t, "clean,rtt=900ms", 1)
 	w.outlasts(w.withCDN(), 240*second, func() { w.leaveOnlyTLS(false) })
 }
 
 // Each of three SYNs would be answered half of the time.
 func TestALossyLastCallMostlyGetsPastABlockedCDNWithoutUDP(t *testing.T) {
-	testkit.KnownIssue(t, `this seed is unlucky|the story went badly`, "on a lossy link, a session can expire if both UDP and a CDN are blocked during its outage")
+	testkit.Slow(t)
 	mostly(t, "lossy", 50, 0.15, func(w *world) bool {
 		w.withCDN()
 		w.fault("blackout for=280s")
 		w.leaveOnlyTLS(false)
+		w.Run(335 * second)
+		return w.count(report.SessionResumed) > 0
+	})
+}
+
+// The tries over TCP must not take the place of the one over UDP.
+func TestALossyLastCallInAMixedNetworkMostlyGetsThroughWithOnlyUDP(t *testing.T) {
+	testkit.Slow(t)
+	mostly(t, "lossy", 30, 0.05, func(w *world) bool {
+		w.withCDN()
+		w.fault("blackout for=280s")
+		w.NoTCP = true
+		for _, l := range w.Pilot.Links() {
+			w.fault(fmt.Sprint("burn relay=", l.Addr()))
+		}
 		w.Run(335 * second)
 		return w.count(report.SessionResumed) > 0
 	})

@@ -92,7 +92,7 @@ func (p *Pilot) planCarriers(now Time) {
 	conditions := pool.Conditions{
 		InUse: !p.due(now, p.idleAt()), AllFreeze: p.history.AllFreeze(), SaveData: p.activity.saveData,
 		ExitSilent: p.sessions.Troubled(), WantPongs: p.sessions.NeedsPongs(), NextDial: pool.Never,
-		Censored: p.pool.Outage() && p.situation(now).Censored(), Freezes: p.pool.Outage() && p.situation(now).Freezes(),
+		DialsFirst: p.pool.Outage() && p.situation(now).NeedsParkedPlaces(), Freezes: p.pool.Outage() && p.situation(now).Freezes(),
 	}
 	if !p.ended() {
 		conditions.InUse = p.userWaits(now) || conditions.InUse

@@ -66,7 +66,7 @@ type Config struct {
 type OutputKind uint8
 
 const (
-	// Dial: save GateCount, call HandleDialStarted, and dial Target within
+	// Dial: save GateCount, call HandleDialStarted, and dial Target, which must answer within
 	// carrier.DialTimeout of now. Call HandleSent, and report the result to HandleUp or HandleEnded.
 	Dial OutputKind = iota
 	// Close: close the carrier, or cancel its dial. Later input for it is ignored.

@@ -42,7 +42,7 @@ func (p host) Carriers(Time) []joiner.Carrier {
 }
 
 func (p host) Conditions(Time) joiner.Conditions {
-	return joiner.Conditions{Lossy: p.pool.Lossy(), Congested: p.pool.Congested, AllFreeze: p.history.AllFreeze()}
+	return joiner.Conditions{Lossy: p.pool.Lossy(), Congested: p.pool.Congested, AllFreeze: p.history.AllFreeze(), SlowTrip: p.pool.SlowTrip()}
 }
 
 func (p host) MayDial(by Time) bool {

@@ -24,7 +24,7 @@ That is worse than the bug, so those clients keep their parked flow and their on
 **Cost.** In a network with both sorts, a quick link that comes back with only TCP must now have a round trip under 0.95 s, where it was 1.15 s.
 
 **Tests.** `TestALastCallGetsPastABlockedCDNWithoutUDP` was seen to fail without the fix, and `TestACDNCostsNoOutageItsParkedFlow` with the part that was undone.
-`TestALastCallReachesACDNThatAloneIsLeft` keeps the opposite case. `TestASlowLastCallGetsPastABlockedCDNWithoutUDP`, `TestALossyLastCallMostlyGetsPastABlockedCDNWithoutUDP` and `TestEachUplinkHasALastTryOfEachSortOfRelay` are expected to fail.
+`TestALastCallReachesACDNThatAloneIsLeft` keeps the opposite case. `TestEachUplinkHasALastTryOfEachSortOfRelay` is expected to fail. The third attempt, below, cured slow and lossy links.
 
 ## A second attempt: leave UDP to the parked flow
 
@@ -48,3 +48,24 @@ It was not kept, since it loses sessions with one block or none. The parked flow
 The four ways need seven places: two for the parked flow, one for UDP, and two for each dial over TCP that can wait for a slow answer or repeat a lost SYN. Both attempts only chose which to leave out.
 
 The second row shows a margin that has nothing to do with a CDN. With UDP blocked, an outage of 300 s expired all of 4 sessions at a round trip of 900 ms, and none at 700 ms or after 299 s.
+
+## A third attempt, which was kept: one look in place of the parked flow
+
+The parked flow takes two places to notice the link's return. One dial over UDP, 33 s before the deadline, does that for one place, though less promptly. So on a slow or lossy link with one uplink, the flow is closed 72 s before the deadline.
+The six places go to that look, one last dial over UDP, and two each for the CDN and a plain relay. The limit is counted as before.
+
+These are the sessions that expired, before and after. Every second seed had a change of address.
+
+| Network | Blocked in the outage | Seeds | 280 s | 297 s | 300 s |
+|---|---|---|---|---|---|
+| `clean,rtt=900ms` | UDP and the CDN | 4 | 4, 0 | 4, 4 | 4, 4 |
+| `lossy` | UDP and the CDN | 24 | 24, 0 | 24, 24 | 24, 24 |
+| | UDP | 24 | 3, 0 | 3, 6 | 13, 14 |
+| `lossy,rtt=400ms` | UDP and the CDN | 24 | 24, 6 | 24, 24 | 24, 24 |
+| | UDP | 24 | 3, 1 | 4, 6 | 13, 17 |
+
+With nothing blocked, the CDN, or the CDN and the relays in use, 5 of 216 lossy runs expired before and 7 after, with the CDN's dial 2 s earlier than it is now. Starting that dial at 6.3 or 7.3 s before the deadline, and not 5.3 s, lost every lossy session at 300 s with UDP blocked.
+
+**The cost.** The CDN's dial on a lossy link has three SYNs, where it had eight, so a few more sessions expire in an outage's last three seconds. An outage that ends in its last 72 s can wait up to 40 s for the next dial.
+
+**Two uplinks are left as they were.** Four single shots over TCP and two over UDP take all six places. That leaves none for the look, and no shot that a slow uplink could answer, which is what undid the first attempt.

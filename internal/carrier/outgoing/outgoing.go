@@ -17,7 +17,8 @@ var dialers = [carrier.NumKinds]func(context.Context, carrier.Target, carrier.Op
 }
 
 // Dial opens a carrier. It makes exactly one new flow, looks up no name, and
-// gives up after carrier.DialTimeout. If it fails, nothing is left sending.
+// gives up after carrier.DialTimeout, or later if a slow link has answered (see
+// carrier.HandshakeTimeout). If it fails, nothing is left sending.
 func Dial(ctx context.Context, t carrier.Target, o carrier.Options, h carrier.Handler) (c carrier.Conn, err error) {
 	if o.Lean {
 		t.Padding = 0

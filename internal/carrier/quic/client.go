@@ -62,7 +62,7 @@ func Dial(ctx context.Context, t carrier.Target, o carrier.Options, h carrier.Ha
 	}
 	c := &conn{
 		socket:   socket,
-		dialEnds: uptime.Now() + carrier.DialTimeout,
+		dialEnds: uptime.Now() + carrier.LongestHandshake,
 		dialled:  make(chan struct{}),
 		in:       newUnpacker(key, towardsClient),
 		out:      newPacker(key, towardsRelay, t.Padding),
@@ -79,6 +79,8 @@ func Dial(ctx context.Context, t carrier.Target, o carrier.Options, h carrier.Ha
 		}
 	}()
 
+	ctx, cancel := context.WithDeadline(ctx, o.AnswerDeadline(time.Now()))
+	defer cancel()
 	ready := hs.confirmed
 	if o.Early {
 		ready = hs.requested

@@ -108,7 +108,7 @@ func newHandshake(c *conn, t carrier.Target, o carrier.Options) *handshake {
 
 // run returns nil when the relay has taken over, and leaves no stack running.
 func (h *handshake) run(header http.Header) error {
-	ctx, cancel := context.WithTimeout(h.conn.alive, carrier.DialTimeout)
+	ctx, cancel := context.WithTimeout(h.conn.alive, carrier.LongestHandshake)
 	defer cancel()
 	transport := &quicgo.Transport{Conn: h.pipe, ConnectionIDGenerator: quicgo.ZeroLengthConnectionIDGenerator{}}
 	defer transport.Close()
@@ -216,7 +216,7 @@ func (h *handshake) configs() (*tls.Config, *quicgo.Config) {
 		Versions:                []quicgo.Version{quicgo.Version1},
 		InitialPacketSize:       1200,
 		DisablePathMTUDiscovery: true,
-		HandshakeIdleTimeout:    2 * carrier.DialTimeout, // the context ends first
+		HandshakeIdleTimeout:    2 * carrier.LongestHandshake, // the context ends first
 	}
 }
 

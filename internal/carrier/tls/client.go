@@ -43,15 +43,17 @@ type conn struct {
 
 // Dial opens a carrier to t, over one new TCP connection.
 func Dial(ctx context.Context, t carrier.Target, o carrier.Options, h carrier.Handler) (carrier.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, carrier.DialTimeout)
-	defer cancel()
-	ctx, abort := context.WithCancelCause(ctx)
-	defer abort(nil)
 	began := time.Now()
-	tcp, err := connect(ctx, t.Addr, o, o.Lean || t.SmallHello)
+	connecting, stop := context.WithDeadline(ctx, o.AnswerDeadline(began))
+	defer stop()
+	tcp, err := connect(connecting, t.Addr, o, o.Lean || t.SmallHello)
 	if err != nil {
 		return nil, err
 	}
+	ctx, cancel := context.WithDeadline(ctx, began.Add(carrier.HandshakeTimeout(time.Since(began))))
+	defer cancel()
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
 	c := &conn{stream: newStream(newSocket(tcp, clientWindow), t.Padding, clientPools)}
 	c.governor.seed, c.siblings = clientSeed, o.Siblings
 	if c.mostEarly.Store(earlyProbes); o.Lean {

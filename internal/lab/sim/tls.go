@@ -32,6 +32,9 @@ func (c *wire) dialTLS(out pilot.Output) {
 	accepted := func(netip.Addr) {
 		if !connected {
 			connected = true
+			if !client.quirks.Proxied {
+				c.connectTime = client.w.Now - c.dialled
+			}
 			if c.answered(); c.id != client.quirks.Stalls {
 				c.shakeHands(middlebox.Up, flights)
 			}

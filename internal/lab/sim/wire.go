@@ -69,10 +69,12 @@ type wire struct {
 	watchdog
 	repeats
 
-	hello      *hello.Hello // what the censor reads in its first bytes
-	unsealer   pilot.Unsealer
-	up, closed bool
-	stream     [2]*tcp // tls only, by direction
+	hello       *hello.Hello // what the censor reads in its first bytes
+	unsealer    pilot.Unsealer
+	up, closed  bool
+	dialled     time.Duration
+	connectTime time.Duration // tls only: how long its SYN went unanswered
+	stream      [2]*tcp       // tls only, by direction
 }
 
 func (c *wire) tcp() bool { return c.key.Proto == middlebox.TCP }
@@ -89,9 +91,17 @@ func (c *wire) dial(out pilot.Output) {
 	} else {
 		c.dialQUIC(out)
 	}
-	c.client.after(carrier.DialTimeout, func() {
+	giveUp := func() {
 		if !c.up {
 			c.end(context.DeadlineExceeded)
+		}
+	}
+	c.dialled = c.client.w.Now
+	c.client.after(carrier.DialTimeout, func() {
+		if left := carrier.HandshakeTimeout(c.connectTime) - carrier.DialTimeout; left > 0 {
+			c.client.after(left, giveUp)
+		} else {
+			giveUp()
 		}
 	})
 }

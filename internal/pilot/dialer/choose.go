@@ -167,10 +167,10 @@ func (s *Situation) choose(w *want) {
 		relay, ready = s.best(w)
 	}
 	if old := s.redial(w, relay); old != nil {
-		// TCP at heavy loss is silent for seconds, and mostly back before a new handshake is through.
-		// A parked flow whose relay only has its turn is still the quickest way out of a blackout.
-		kept := old.Kind.Ordered() || relay != nil
-		if relay, w.Victim = &old.Relay, old; kept && old.State == pool.Failed && !old.Judged && len(s.Pool.Carriers) < pool.Size {
+		// A silent carrier may only be slow, and is then back before a new handshake is through. After a blackout
+		// it is the quickest way out, too. So it stays open beside the dial, until one of the two works.
+		relay, w.Victim = &old.Relay, old
+		if old.State == pool.Failed && !old.Judged && len(s.Pool.Carriers) < pool.Size {
 			w.Victim = nil
 		}
 	} else if relay == nil {

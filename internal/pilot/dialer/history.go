@@ -59,7 +59,7 @@ type History struct {
 	dialAnswered  bool                   // a dial has been answered since a carrier last came up
 	everCongested bool                   // the last dial was made behind a queue
 	answered      [carrier.NumKinds]bool // by kind: the last dial on this network that told anything was answered
-	rtt           time.Duration          // of the last carrier to fail that had a pong
+	rtt           time.Duration          // of the last carrier to fail that showed one
 	handshake     time.Duration          // how long those of ordered kinds have lately taken
 
 	device  string           // the interface that works while the default route does not
@@ -227,6 +227,9 @@ func (h *History) Changed(now Time, p *pool.Pool, c *pool.Carrier, from pool.Sta
 		}
 	case c.State == pool.Failed:
 		h.lost, h.rtt = now, cmp.Or(c.RTT(), h.rtt)
+		if !c.Confirmed && c.AnswerTime() > shortDial {
+			h.rtt = c.AnswerTime() // its first pong may have needed as long
+		}
 		if c.Trusted() {
 			h.on(c.Uplink).lost = now
 		}

@@ -95,6 +95,16 @@ var slowSharedCall = slices.Concat(sharedCalls[carrier.TCP][:4], []slot{tcp(9150
 // over TCP beside a parked flow, if single shots will do. The CDN's handshake is the longer one.
 var mixedCall = []slot{udp(2000*ms, singleShot), tcp(4250*ms, singleShot).toCDN(), tcp(3125*ms, singleShot), udp(5650*ms, singleShot), tcp(9150*ms, shortDial)}
 
+// On a slow or lossy link those tries must repeat, and need the parked flow's two places as well. One place
+// is then left for a look at the link half way through the saving. See journal/bugs/a-last-call-with-one-slot-over-tcp.md.
+var (
+	slowMixedCall  = []slot{udp(2050*ms, singleShot), tcp(4250*ms, 1150*ms).toCDN(), tcp(9150*ms, shortDial), udp(5650*ms, singleShot)}
+	lossyMixedCall = []slot{udp(2200*ms, singleShot), tcp(5300*ms, 2050*ms).toCDN(), tcp(10300*ms, shortDial), udp(1100*ms, singleShot)}
+)
+
+// lookBefore is how long before the deadline that look is made.
+const lookBefore = 33 * time.Second
+
 // mirrorCalls are for a client whose addresses may have moved, and whose link may still be down.
 // The mirror has the first try after the five minutes, and the dials behind it go where it says.
 var mirrorCalls = map[carrier.Transport][]slot{
@@ -135,6 +145,9 @@ func (s *Situation) mixed() bool {
 func (s *Situation) mayWork(r *fleet.Relay) bool { return s.wear(r, s.likeliestKind()) <= costBlocked }
 
 func (s *Situation) slots() []slot {
+	if call := s.crowdedCall(); call != nil {
+		return call
+	}
 	f := s.forecast()
 	switch {
 	case f.likeliest == carrier.TCP && f.lossy: // no single shot would be in time
@@ -144,10 +157,39 @@ func (s *Situation) slots() []slot {
 		return slowSharedCall
 	case len(s.mostRoutes()) > 1:
 		return sharedCalls[f.likeliest]
-	case f == forecast{likeliest: carrier.UDP, mixed: true} && !s.tooSlowForOneSYN():
+	case f == forecast{likeliest: carrier.UDP, mixed: true}:
 		return mixedCall
 	}
 	return lastCalls[forecast{likeliest: f.likeliest, lossy: f.lossy}]
+}
+
+// crowdedCall returns the slots of a mixed network's last call if they leave no place for a parked flow, and otherwise nil.
+func (s *Situation) crowdedCall() []slot {
+	f := s.forecast()
+	switch {
+	case !f.mixed || f.likeliest != carrier.UDP:
+	case len(s.mostRoutes()) > 1:
+	case s.mayHaveMoved() && !s.mirrorAnswers():
+	case f.lossy:
+		return lossyMixedCall
+	case s.tooSlowForOneSYN():
+		return slowMixedCall
+	}
+	return nil
+}
+
+// saving reports whether what is sent now would still take a place in the last call.
+func (s *Situation) saving() bool { return s.Deadline != 0 && s.Now > s.Deadline-savingTime }
+
+// NeedsParkedPlaces reports whether dials are the better use of a parked flow's places.
+func (s *Situation) NeedsParkedPlaces() bool {
+	return s.Censored() || s.saving() && s.crowdedCall() != nil
+}
+
+// owesLook reports whether the look that stands in for a parked flow is still to come.
+func (s *Situation) owesLook() bool {
+	at := s.aim() - lookBefore
+	return s.crowdedCall() != nil && s.History.last < at && s.Now < at+longDial
 }
 
 // mayHaveMoved reports whether all the addresses that may work are cells', and a mirror would name their successors.
@@ -167,7 +209,7 @@ func (s *Situation) mirrorAnswers() bool {
 // aim returns the time from which the slots count back. That is before the deadline if the link
 // was too slow for the best slot to finish its handshake, with one round trip to spare, and join.
 func (s *Situation) aim() Time {
-	needs := min(s.History.rtt, shortDial) * time.Duration(2*s.kindOver(s.forecast().likeliest).RoundTrips()+3) / 2
+	needs := max(min(s.History.rtt, shortDial), s.Pool.SlowTrip()) * time.Duration(2*s.kindOver(s.forecast().likeliest).RoundTrips()+3) / 2
 	return s.Deadline - max(needs-s.slots()[0].before, 0)
 }
 
@@ -187,6 +229,9 @@ func (s *Situation) aimAtDeadline(w *want, budget dial.Gate) {
 		// The call is worth most with the latest addresses.
 		w.fetchRelays(shortDial)
 		w.notBefore, w.spread, w.reserve = call-lastErrand, 0, 0
+	case s.owesLook():
+		w.notBefore, w.Dial.Kind, w.Dial.Patience = s.aim()-lookBefore, s.kindOver(carrier.UDP), singleShot
+		w.lastCall, w.spread, w.reserve = true, 0, 0
 	case s.Now < call-dial.Gap:
 		w.notBefore = call - dial.Gap
 	default:

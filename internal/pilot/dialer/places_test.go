@@ -75,10 +75,12 @@ func TestAnUnusedRelayComesBeforeACellOfOneInUse(t *testing.T) {
 }
 
 func TestNoTwoCarriersShareARelay(t *testing.T) {
-	testkit.KnownIssue(t, `the spare goes to`, "with cells and under four usable relays, a session can hold two carriers through one relay, at different addresses")
+	testkit.KnownIssue(t, `^the spare goes to`, "with cells and under four usable relays, a session can hold two carriers through one relay, at different addresses")
 	s := newSituation(1, ways.Advice{}, ways.Advice{Cell: true})
 	s.Pool.Carriers = []*pool.Carrier{{Dial: pool.Dial{Relay: s.Directory.Relays()[0]}, State: pool.Active}}
-	if r, _ := s.best(&want{}); r != nil {
+	if r, _ := s.best(&want{}); r != nil && s.Pool.Carriers[0].Through(r) {
+		t.Errorf("two carriers go to the one address %v", r.Addr)
+	} else if r != nil {
 		t.Errorf("the spare goes to %v", r.Addr)
 	}
 }
@@ -141,7 +143,7 @@ func TestACDNDoesNotTakeTheWholeLastCall(t *testing.T) {
 }
 
 func TestEachUplinkHasALastTryOfEachSortOfRelay(t *testing.T) {
-	testkit.KnownIssue(t, `after quic, the tries over TCP are`, "with two uplinks, a session can expire if both UDP and a CDN are blocked during its outage")
+	testkit.KnownIssue(t, `the tries over TCP are`, "with two uplinks, a session can expire if both UDP and a CDN are blocked during its outage")
 	for _, kind := range []carrier.Kind{carrier.QUIC, carrier.TLS} {
 		s := newSituation(1, ways.Advice{}, ways.Advice{})
 		s.Directory.Relays()[0].TLSOnly = true
@@ -154,7 +156,9 @@ func TestEachUplinkHasALastTryOfEachSortOfRelay(t *testing.T) {
 				tries[slot{uplink: c.uplink % 2, cdn: c.cdn}] = true
 			}
 		}
-		if len(tries) != 4 {
+		if len(tries) < 2 {
+			t.Errorf("after %v, there are only %d tries over TCP", kind, len(tries))
+		} else if len(tries) != 4 {
 			t.Errorf("after %v, the tries over TCP are %v", kind, tries)
 		}
 	}

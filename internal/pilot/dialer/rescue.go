@@ -21,6 +21,8 @@ const (
 	lastShot = quickDials + 2
 	// How long an unanswered dial lasts. TCP repeats its first packet only once a second.
 	singleShot, shortDial, longDial = pool.SingleShot, 2400 * time.Millisecond, 4400 * time.Millisecond
+	// longestListen is the most that a single shot can be given beyond its own time.
+	longestListen = carrier.DialTimeout - singleShot
 	// firstDial is how long a new client waits for UDP.
 	firstDial = 1300 * time.Millisecond
 	// leastWait is between the dials that are spread.
@@ -105,12 +107,7 @@ func (s *Situation) rescue() want {
 	if s.aimAtDeadline(&w, budget); due < s.Pool.Began()+savesAfter {
 		w.notBefore = min(w.notBefore, due) // the deadline may be earlier than that, as after a sleep
 	}
-	if listens(w.Dial.Kind) {
-		if w.Dial.Longer = s.slowness(); (h.attempts >= quick || w.lastCall || s.restarting() || s.Pool.MayStall(now)) && w.Dial.Patience == singleShot {
-			w.Dial.Longer = shortDial // the link may have become slower, and listening takes no place
-		}
-		w.Dial.Patience = max(w.Dial.Patience, singleShot+w.Dial.Longer)
-	}
+	s.allowForDelay(&w, h.attempts >= quick)
 	s.addErrand(&w)
 
 	for _, c := range s.Pool.Carriers {
@@ -136,6 +133,26 @@ func (s *Situation) rescue() want {
 	return w
 }
 
+// allowForDelay has a dial wait for as long as the link is known to need. A single shot that can listen
+// waits longer still, since that takes no place and the link may have become slower. With spread, no other dial is near.
+func (s *Situation) allowForDelay(w *want, spread bool) {
+	if !listens(w.Dial.Kind) {
+		if !w.lastCall {
+			w.Dial.Patience = max(w.Dial.Patience, min(s.Pool.SlowTrip()*5/4, w.longest))
+		}
+		return
+	}
+	w.Dial.Longer = s.slowness()
+	switch {
+	case w.Dial.Patience != singleShot:
+	case spread && !w.lastCall && !s.parked(): // a parked flow would find a slow link too, and cannot probe beside a dial
+		w.Dial.Longer = longestListen
+	case spread || w.lastCall || s.restarting() || s.Pool.MayStall(s.Now):
+		w.Dial.Longer = max(w.Dial.Longer, shortDial)
+	}
+	w.Dial.Patience = max(w.Dial.Patience, singleShot+w.Dial.Longer)
+}
+
 // restarting reports whether these are the first two dials of a process. It is in an outage
 // only because the one before dialled within the minute, and so may have just two places.
 func (s *Situation) restarting() bool { return s.History.count < 2 && !s.History.everUp }
@@ -145,11 +162,14 @@ func listens(kind carrier.Kind) bool { return kind.Transport() != carrier.TCP }
 
 // slowness returns by how much a single shot is too short for the link's round trip.
 func (s *Situation) slowness() time.Duration {
-	return min(max(s.History.rtt*5/4+100*time.Millisecond-singleShot, 0), shortDial)
+	return min(max(s.roundTrip()*5/4+100*time.Millisecond-singleShot, 0), longestListen)
 }
 
+// roundTrip returns the best guess at the link's.
+func (s *Situation) roundTrip() time.Duration { return max(s.History.rtt, s.Pool.SlowTrip()) }
+
 // tooSlowForOneSYN reports whether a SYN would be repeated before its answer could come.
-func (s *Situation) tooSlowForOneSYN() bool { return s.History.rtt > singleShot*9/10 }
+func (s *Situation) tooSlowForOneSYN() bool { return s.roundTrip() > singleShot*9/10 }
 
 // repeats returns for how long a dial is worth waiting to repeat. At heavy loss half of
 // single shots fail over TCP, and all do if the link has become slow.
@@ -167,7 +187,7 @@ func (s *Situation) patience(p prospect) time.Duration {
 		return s.Pool.Budget.Affords(s.Now, dial.Use{Dial: true, Sends: d, Probe: probe})
 	}
 	// A quic dial's single shot is as long as the link needs.
-	switch slow := s.Pool.Congested || !listens(kind) && s.History.rtt > singleShot*2/3; {
+	switch slow := s.Pool.Congested || !listens(kind) && s.roundTrip() > singleShot*2/3; {
 	case listens(kind) && (s.looks(kind) || !slow && s.History.everUp && s.Censored()):
 		return singleShot // the place of its repeats is worth more to a dial to another relay
 	case listens(kind) && s.restarting():
@@ -184,11 +204,10 @@ func (s *Situation) patience(p prospect) time.Duration {
 	return singleShot // a parked flow covers the time between
 }
 
-// Censored reports whether dials to other relays are the better use of a parked flow's places.
+// Censored reports whether an outage's silent relays are to be taken for blocked.
 // Where flows freeze that is so once a relay has been blocked too, and in time for the last call.
 func (s *Situation) Censored() bool {
-	ending := s.Deadline != 0 && s.Now > s.Deadline-savingTime
-	return (ending || s.History.Record.Has(dial.Unreachable)) && s.Freezes()
+	return (s.saving() || s.History.Record.Has(dial.Unreachable)) && s.Freezes()
 }
 
 // parked reports whether a parked flow is to have a place.

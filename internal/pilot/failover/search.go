@@ -139,10 +139,11 @@ func (s *Session) planSearch(now Time) {
 	if slices.Contains(s.denied, s.exit) && q.intent == join.Takeover && !s.emptied && s.mayHold(s.standby) && elapsed >= standbyAway {
 		s.awaitStandby(now, elapsed)
 	}
+	onItsWay := s.m.host.Conditions(now).SlowTrip // the first answers from relays are to questions from before the search
 	open, waiting := 0, false
 	for _, c := range q.asked {
 		slow := q.intent == join.Takeover && c.exit == s.standby && !c.done && s.standbyMayAnswer(c, elapsed)
-		if waiting = waiting || slow; !c.done && !slow && elapsed >= c.giveUp {
+		if waiting = waiting || slow; !c.done && !slow && elapsed >= c.giveUp+onItsWay {
 			c.slow = elapsed >= c.unreached
 			q.reached = q.reached || c.slow
 			s.decline(now, c)
@@ -166,7 +167,7 @@ func (s *Session) planSearch(now Time) {
 			open++
 		}
 	}
-	if open == 0 && !s.awaitsExits(now) || q.intent != join.Start && elapsed >= searchLimit && !waiting {
+	if open == 0 && !s.awaitsExits(now) || q.intent != join.Start && elapsed >= searchLimit+onItsWay && !waiting {
 		s.endRound(now)
 		return
 	}

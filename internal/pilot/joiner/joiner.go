@@ -46,6 +46,8 @@ type Conditions struct {
 	Lossy     bool // questions are likely to need repeating
 	Congested bool // answers come late, not never
 	AllFreeze bool // every connection freezes, so every byte counts
+	// SlowTrip is the round trip of a link that is known to take seconds, and otherwise zero.
+	SlowTrip time.Duration
 }
 
 // Network is what joins need of the carriers.

@@ -186,6 +186,7 @@ func (p *Pool) Answer(now Time, c *Carrier) {
 	}
 	c.Answered, c.Judged, c.answeredAt = true, false, now
 	p.Budget.Answered(now, c.flow, c.BeganBy)
+	p.timeAnswer(c)
 	p.witness(now, c)
 }
 
@@ -199,6 +200,7 @@ func (p *Pool) Up(now Time, c *Carrier) {
 	if c.restart(now); !c.Kind.Movable() {
 		c.first = now + p.jitter(joinFirst)
 	}
+	p.awaitFirstPong(c)
 	p.enter(now, c, Joining)
 }
 

@@ -55,16 +55,17 @@ type detector struct {
 	worked  Time // when its latest round trip began
 	watched Time // its latest packet that must be followed by a pong
 
-	stood   time.Duration // how much of its time does not count; see pauses.go
-	revived Time          // when it last came back after it had failed
-	pinged  Time          // its latest ping
-	ponged  Time          // the latest ping that was answered
-	first   Time          // it is not pinged before
-	watchTo Time          // it is pinged steadily until then, in use or not
-	checkBy Time          // a pong is wanted soon, for a ping sent since then
-	misses  int           // pings since the latest pong
-	ignored int           // pings since it failed, while other carriers worked
-	luck    time.Duration // a second, less the jitter of its next ping
+	stood     time.Duration // how much of its time does not count; see pauses.go
+	firstTrip time.Duration // nor does this, until its next pong; see slowroute.go
+	revived   Time          // when it last came back after it had failed
+	pinged    Time          // its latest ping
+	ponged    Time          // the latest ping that was answered
+	first     Time          // it is not pinged before
+	watchTo   Time          // it is pinged steadily until then, in use or not
+	checkBy   Time          // a pong is wanted soon, for a ping sent since then
+	misses    int           // pings since the latest pong
+	ignored   int           // pings since it failed, while other carriers worked
+	luck      time.Duration // a second, less the jitter of its next ping
 
 	nextWithin time.Duration // the keep-alive that its latest ping told its relay to expect
 	early      time.Duration // the next leaves so much early, for each second of that
@@ -100,7 +101,7 @@ func (c *Carrier) failsAt(inUse bool) Time {
 	if !inUse && !c.awaiting() {
 		return c.since + dial.NATTimeout + failAfter
 	}
-	return c.since + c.stood + failAfter
+	return c.since + c.stood + c.firstTrip + failAfter
 }
 
 // Check has c pinged now, and until it answers.
@@ -265,6 +266,8 @@ func (p *Pool) pingGap(now Time, c *Carrier) (gap time.Duration, wanted bool) {
 		return 0, false
 	case c.misses == 0 && (c.checkBy > c.pinged || !p.InUse && c.watched > c.pinged):
 		return 0, true
+	case c.Kind.Ordered() && p.slowTrip > 0:
+		return min(minGap, p.queuedGap(c)), true // its pings are on their way, and not behind a hole
 	case c.Kind.Ordered() && c.misses > 2 && now > c.Heard+timeout:
 		return 2 * minGap, true // they wait behind a hole, and more would take TCP's few segments
 	case c.Kind.Ordered() && wantPongs:

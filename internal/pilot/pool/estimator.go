@@ -9,9 +9,6 @@ const (
 	assumedRTT = 100 * time.Millisecond
 	// A delay that lasts for routeMemory is taken for a longer route, and no longer for a queue.
 	routeMemory = 2 * time.Minute
-	// A route is slow once its round trips have been for so long: longer than a
-	// sender takes to drain a queue of its own making, unless several carriers agree.
-	slowFor, sharedSlowFor = 15 * time.Second, 3 * time.Second
 )
 
 // delay is what pongs say of one carrier's round trip. Nothing in it is shared,
@@ -61,22 +58,10 @@ func (p *Pool) measure(now Time, c *Carrier, asked Time) {
 	} else if !p.Congested && !c.Kind.Ordered() {
 		p.bare = c.least
 	}
-	if c.add(now, rtt); rtt < quickRoute {
-		c.slowSince = 0 // not sooner: false alarms on the way down would keep a crowd's queue full
-	} else if rtt >= slowRoute && c.slowSince == 0 {
-		c.slowSince = now
-	}
+	c.add(now, rtt)
+	p.timePong(now, c, asked)
 	p.noteStall(now, c, asked)
 	p.noteChoke(now, c)
-	// No freeze can be seen in time on such a route, so it is given time for another trip.
-	// The pongs that were queued when it first revived may be the last before a freeze, and earn it none.
-	quicker := p.Any(func(o *Carrier) bool { return o.Alive() && o.latest < quickRoute })
-	shared := p.Congested || p.Any(func(o *Carrier) bool { return o != c && o.slowSince > 0 })
-	if lasted := now - c.slowSince; c.slowSince > 0 && rtt >= tooSlow && asked >= c.slowRevived && !quicker && (lasted > slowFor || shared && lasted > sharedSlowFor) {
-		if c.since = max(c.since, now+leastPatience-failAfter); p.Congested {
-			c.since = now
-		}
-	}
 }
 
 // Queue returns how long even the quickest quic carrier has waited of late,

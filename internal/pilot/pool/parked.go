@@ -98,7 +98,7 @@ func (p *Pool) nameProber(now Time, c *Carrier) {
 
 // writtenOff reports whether dials to other relays would make better use of the places that c's probes take.
 func (p *Pool) writtenOff(now Time, c *Carrier) bool {
-	return p.Censored && p.Outage() && c.State == Failed && c.Kind.Movable() && (c.flow.Forgotten(now) || p.due(now, max(p.Began(), c.Heard)+censoredHope))
+	return p.DialsFirst && p.Outage() && c.State == Failed && c.Kind.Movable() && (c.flow.Forgotten(now) || p.due(now, max(p.Began(), c.Heard)+censoredHope))
 }
 
 func (c *Carrier) promises(more *Carrier) bool {

@@ -9,7 +9,7 @@
 //
 // A [Pool] does no I/O and reads no clock. Inputs only record what happened, and
 // [Pool.Tick] acts on it. To follow a carrier, read carrier.go (its states),
-// detector.go (its probes), stall.go, pauses.go, validate.go, width.go, verdict.go (whose fault), and then
+// detector.go (its probes), stall.go, slowroute.go, pauses.go, validate.go, width.go, verdict.go (whose fault), and then
 // turns.go, idle.go, parked.go and uplinks.go (which may send). What a censor may count of it is
 // left to a [dial.Budget], which the pool tells of every flow.
 package pool
@@ -55,8 +55,8 @@ type Conditions struct {
 	Congested bool
 	// AllFreeze says that every carrier freezes, so that each byte counts.
 	AllFreeze bool
-	// Censored says that an outage's silent relays are to be taken for blocked.
-	Censored bool
+	// DialsFirst says that an outage's dials need the places that a parked flow would take.
+	DialsFirst bool
 	// Freezes says that some carriers freeze on this network, so that dials are scarce.
 	Freezes bool
 	// SaveData leaves spares to be validated by the traffic itself, and an idle
@@ -88,9 +88,11 @@ type Pool struct {
 	owner  Owner
 	random *rand.Rand
 	Conditions
-	bare  time.Duration // some carrier's round trip, from before any queue
-	loss  lossRate
-	turns turns
+	bare time.Duration // some carrier's round trip, from before any queue
+	// slowTrip is the round trip of a link that is known to be slow, or zero; see slowroute.go.
+	slowTrip time.Duration
+	loss     lossRate
+	turns    turns
 
 	lastID         ID
 	backlogFrom    Time
@@ -141,6 +143,7 @@ func (p *Pool) Tick(now Time, c Conditions) Time {
 			p.Close(now, c, "the carrier before it is back")
 			continue
 		}
+		p.allowForIdleness(c)
 		p.update(now, c)
 		if p.judge(now, c); c.Judged && c.State == Failed {
 			p.judge(now, c)

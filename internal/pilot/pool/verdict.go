@@ -26,7 +26,7 @@ const (
 // othersWork reports whether some other carrier has just shown that the network is up.
 func (p *Pool) othersWork(now Time, c *Carrier) bool {
 	return p.Any(func(o *Carrier) bool {
-		recent := now < o.worked+2*maxGap || !p.InUse && !o.awaiting()
+		recent := now < o.worked+2*maxGap+p.slowTrip || !p.InUse && !o.awaiting()
 		return o != c && o.Alive() && o.speaksFor(c) && o.worked > max(c.since, c.Dialled) && recent
 	})
 }
@@ -58,7 +58,7 @@ func (p *Pool) judge(now Time, c *Carrier) {
 	case !p.othersWork(now, c):
 	case p.cutShort(c) && !c.Kind.Ordered() && (p.AllFreeze || c.filled > c.Heard-minGap):
 		p.blame(now, c, dial.Froze)
-	case (c.ignored >= p.tries() || c.Kind.Ordered()) && p.due(now, c.Changed+p.patience(c)):
+	case (c.ignored >= p.tries() || c.Kind.Ordered()) && p.due(now, c.Changed+p.patience(c)+p.slowTrip):
 		if c.Validated || c.bytes < leastAllowance && c.Heard > c.Dialled+carrier.DialTimeout {
 			p.blame(now, c, dial.Unreachable)
 		} else {
@@ -122,12 +122,12 @@ func (p *Pool) judgeDial(now Time, c *Carrier) {
 	if c.Kind.Ordered() {
 		patience = 3 * promptAnswer // TCP repeats its first packet only once a second
 	}
-	if !p.Congested && p.due(now, c.Dialled+patience) && p.othersWork(now, c) {
+	if !p.Congested && p.due(now, c.Dialled+patience+p.slowTrip) && p.othersWork(now, c) {
 		p.blame(now, c, dial.Unreachable)
 	}
 	if !p.InUse && p.CanAsk() {
 		p.callWitness(now, c)
-		c.Patience = min(c.Patience, failAfter) // it has the turn, and nothing vouches for it meanwhile
+		c.Patience = min(c.Patience, failAfter+p.slowTrip) // it has the turn, and nothing vouches for it meanwhile
 	}
 	if c.Judged || p.due(now, c.Dialled+c.Patience) {
 		p.Close(now, c, c.timeoutReason())
