@@ -7,12 +7,14 @@ import "time"
 type State string
 
 const (
-	Connecting State = "connecting"      // no session yet, and a dial or join is under way
+	Connecting State = "connecting"      // a dial or join is under way, for a new session or one that resumes
 	Connected  State = "connected"       // a carrier delivers
 	Limited    State = "limited"         // every connection freezes, so data only trickles
 	Waiting    State = "waiting_to_dial" // no carrier delivers, and the gate is shut until Gate.Next
 	NoNetwork  State = "no_network"      // no relay answers; streams wait until ResumeBy
 	NoExit     State = "no_exit"         // relays answer, but no exit serves the session
+	Full       State = "full"            // every exit that was asked has no room for a new session
+	Refused    State = "refused"         // the exits turn this device away, as for its account's limit on devices
 	NoStandby  State = "no_standby"      // connected, but nothing is confirmed
 	Expired    State = "expired"         // the outage outlasted the session; a new one starts unaided
 	Revoked    State = "revoked"         // the account is revoked or past its date

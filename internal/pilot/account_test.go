@@ -48,7 +48,7 @@ func TestTheEndOfANewAccountSparesTheOldOnesStreams(t *testing.T) {
 		if w.Run(20 * second); f.done() {
 			t.Errorf("stream: %v", f.err())
 		}
-		w.expectState(report.NoExit)
+		w.expectState(report.Refused)
 		f.Abort()
 		return w.until(30*second, "refusal", w.lockedOut)
 	})

@@ -263,7 +263,7 @@ func TestRefusalFailsWaitingStreams(t *testing.T) {
 	}
 	f := w.fetch(1000)
 	w.until(5*second, "refusal", f.done)
-	w.expectState(report.NoExit)
+	w.expectState(report.Refused)
 	w.Exits[0].Answer(nil)
 	w.mustFetch(1000, 5*second)
 }

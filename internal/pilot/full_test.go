@@ -36,10 +36,33 @@ func TestAClientSparesFullExitsAndStartsOnceOneHasRoom(t *testing.T) {
 		if w.expect(report.ExitsFull, 1); !strings.Contains(w.status().Detail, "short of CPU") {
 			t.Errorf("the status is %q", w.status().Detail)
 		}
+		w.expectState(report.Full)
 		for _, x := range w.Exits {
 			x.Answer(nil)
 		}
 		w.finish(f, 6*second)
+		w.expectState(report.Connected)
+	}
+}
+
+// The wait for a byte is excused only while the client says why, so it must say so within those 5 s, and go on saying it.
+func TestAClientThatFullExitsRefuseSaysSoThroughout(t *testing.T) {
+	for _, network := range []string{"clean", "lossy", "clean,block-udp=true"} {
+		t.Run(network, func(t *testing.T) {
+			seeds(t, network, func(_ *testing.T, w *world) time.Duration {
+				for _, x := range w.Exits {
+					x.Answer(&join.Welcome{Verdict: join.Elsewhere, Overloaded: true, Reason: "the exit is short of CPU"})
+				}
+				w.fetch(1000)
+				w.until(10*second, "carrier", func() bool { return w.count(report.CarrierUp) > 0 })
+				took := w.until(5*second, "word of it", func() bool { return w.status().State == report.Full })
+				for range 90 {
+					w.Run(second)
+					w.expectState(report.Full)
+				}
+				return took
+			})
+		})
 	}
 }
 

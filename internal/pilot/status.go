@@ -18,6 +18,8 @@ const (
 	maxPast    = 6
 	// lateAfter a session's deadline, no dial that was in time can still resume it.
 	lateAfter = 2 * time.Second
+	// exitLag is how far an exit's answers may fall behind its relays' before the status blames it.
+	exitLag = 2 * time.Second
 )
 
 type change struct {
@@ -94,27 +96,38 @@ func (p *Pilot) state(now Time) (report.State, string) {
 	t := p.sessions.Lead()
 	serving := slices.ContainsFunc(p.sessions.All(), func(t *failover.Session) bool { return t.Started() && !t.Waiting() })
 	late := t.Waiting() && now > t.Deadline()+lateAfter
-	switch answering := p.pool.Any((*pool.Carrier).Alive); {
+	answering := p.pool.Any((*pool.Carrier).Alive)
+	switch {
 	case late && (t.Lapsed() || !answering) || p.sessions.Expired() && !serving:
 		return report.Expired, "The outage outlasted the session. A new one starts as soon as a relay answers."
 	case p.next.NoRoute && !answering:
 		return report.NoNetwork, "This machine has no route to any relay. Nothing is dialled until it has one."
 	case p.history.AllFreeze() && p.history.Attempts() < 3 && !t.Stalled() && !t.TurnedAway():
 		return report.Limited, "Every connection freezes after a few kilobytes, and only six may be opened a minute, so data trickles."
-	case !answering:
+	case !answering && !p.pool.AnswersLate(now):
 		return p.silentState(now)
 	case t.Refused() || !serving && p.sessions.Refusal() != "":
-		return report.NoExit, fmt.Sprintf("The exits refuse a session (%s).", p.sessions.Refusal())
+		return report.Refused, fmt.Sprintf("The exits refuse a session (%s).", p.sessions.Refusal())
 	case serving && p.sessions.StandbyMissing():
 		return report.NoStandby, "Connected, but the exit has no standby, so the session would not survive its crash."
 	case serving:
 		return report.Connected, p.connected()
 	case t.Full() != "":
-		return report.NoExit, fmt.Sprintf("No exit has room for a session (%s). The client keeps asking.", t.Full())
-	case t.Waiting() || t.TurnedAway():
-		return report.NoExit, "Relays answer, but no exit does."
+		return report.Full, fmt.Sprintf("No exit has room for a session (%s). The client keeps asking.", t.Full())
+	case t.TurnedAway(), t.Waiting() && p.exitIsSilent(t):
+		return report.NoExit, "Relays answer, but no exit serves the session."
+	case t.Waiting() && now < t.Heard()+exitLag:
+		return report.Connected, "Connected, but the network is slow to deliver."
+	case t.Waiting():
+		return report.Connecting, "A relay answers, and the session is about to resume."
 	}
 	return report.Connecting, "Connecting."
+}
+
+// exitIsSilent reports whether relays have answered questions well after the last that t's exit answered.
+// It compares when the two were asked, so a slow link, which delays both alike, is not blamed on the exit.
+func (p *Pilot) exitIsSilent(t *failover.Session) bool {
+	return p.pool.Worked() > max(t.Core.Worked(), p.pool.Budget.Uplink.Ended())+exitLag
 }
 
 func (p *Pilot) connected() string {
