@@ -16,6 +16,19 @@ func TestWhereRelaysFreezeALongOutageLeavesRoomForThePromisedDials(t *testing.T)
 	seldom(t, "hostile,burn-every=0", 190, testkit.Odds{Known: 0.008, Worse: 0.023}, (*world).outlastsABlackoutThatMovesIt, check.Readdressed)
 }
 
+// These seeds have no excuse.
+func TestALongOutageThatMovesAClientBreaksNoPromise(t *testing.T) {
+	testkit.Slow(t)
+	for seed := range uint64(seedCount(30)) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, "hostile,burn-every=0", seed)
+			w.busy()
+			w.isMovedInALongBlackout()
+		})
+	}
+}
+
 // At 30% loss a dial that is answered may take ten seconds to come up.
 func TestTheLastCallLeavesTimeForALossyTLSHandshake(t *testing.T) {
 	testkit.Long(t)
@@ -43,10 +56,11 @@ func TestTheLastCallLeavesTimeForALossyTLSHandshake(t *testing.T) {
 func TestAFirstCarrierThatFreezesAfterANewAddressIsFollowedByThePromisedDials(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
-	testkit.KnownIssue(t, `recovery.(first|steady)`, "if the address changes in a long outage and the first carrier after it freezes, the client can go almost a minute without a dial")
-	for seed := uint64(0); seed < 1000 && !t.Failed(); seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { newWorld(t, "hostile,burn-every=0", seed).outlastsABlackoutThatMovesIt() })
-	}
+	testkit.KnownIssue(t, dialInDoubt+`.*recovery.(first|steady)`, "if the address changes in a long outage and the first carrier after it freezes, the client can go almost a minute without a dial")
+	rarelyMisses(t, "hostile,burn-every=0", 1000, 0.008, func(w *world) {
+		w.doubt = check.Readdressed
+		w.outlastsABlackoutThatMovesIt()
+	})
 }
 
 // outlastsABlackoutThatMovesIt reports whether the first fetch was prompt. All of a new client's first dials can freeze, which is another known issue.
@@ -56,6 +70,11 @@ func (w *world) outlastsABlackoutThatMovesIt() bool {
 	w.Run(70 * second)
 	w.fetch(endless)
 	w.Run(2 * second)
+	w.isMovedInALongBlackout()
+	return first <= 10*second
+}
+
+func (w *world) isMovedInALongBlackout() {
 	w.fault("blackout for=295s")
 	for _, l := range w.Pilot.Links() {
 		w.fault(fmt.Sprint("burn relay=", l.Addr()))
@@ -64,5 +83,4 @@ func (w *world) outlastsABlackoutThatMovesIt() bool {
 	w.Rebind()
 	w.Run(5 * time.Minute)
 	w.expect(report.SessionExpired, 0)
-	return first <= 10*second
 }

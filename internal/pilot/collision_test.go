@@ -7,6 +7,7 @@ import (
 
 	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/lab/check"
 )
 
 // Each known issue here is one of two stories in which the client has seen just the same. The limit
@@ -16,8 +17,9 @@ import (
 func TestAChangeOfAddressInTheMomentBeforeAKillKeepsTheLimitWhileADialIsPromised(t *testing.T) {
 	testkit.KnownIssue(t, `P5.six: 7 new`, "a change of address in the last second before a client stops, with two to four dials in its last minute, can make the next process's first dial a seventh flow")
 	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
-		w.fetch(endless)
+		f := w.fetch(endless)
 		w.Run(15 * second)
+		w.expectFlowing(f)
 		w.fault("blackout dir=down for=400ms")
 		w.Rebind()
 		for _, l := range w.Pilot.Links() {
@@ -28,21 +30,23 @@ func TestAChangeOfAddressInTheMomentBeforeAKillKeepsTheLimitWhileADialIsPromised
 		w.SlowDisk = 1500 * time.Millisecond // a dial within a second of the moved flows is excused
 		w.Restart()
 		w.Run(5 * second)
-		return 0
+		return w.mustFetch(1000, second)
 	})
 }
 
 // With a change, this is TestAChangeOfAddressJustBeforeAKillKeepsTheLimit.
 func TestAClientThatRestartsInAnOutageDialsAsPromised(t *testing.T) {
-	testkit.KnownIssue(t, `recovery.steady`, "a client that restarts within a minute of packets that no relay answered, as in an outage, a freeze or a change of network, can go over 30 s without a dial, to be sure of the limit of six")
+	testkit.KnownIssue(t, dialInDoubt+`.*recovery.steady`, "a client that restarts within a minute of packets that no relay answered, as in an outage, a freeze or a change of network, can go over 30 s without a dial, to be sure of the limit of six")
 	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
-		w.fetch(endless)
+		f := w.fetch(endless)
 		w.Run(15 * second)
+		w.expectFlowing(f)
 		w.fault("blackout dir=down for=2s")
 		w.Run(2 * second)
+		w.doubt = check.Restarted
 		w.Restart()
 		w.Run(time.Minute)
-		return 0
+		return w.mustFetch(1000, second)
 	})
 }
 
@@ -76,8 +80,12 @@ func TestAnOutageSoonAfterTwoChangesOfAddressKeepsTheLimit(t *testing.T) {
 }
 
 func TestAnOutageSoonAfterANewAddressHasItsPromisedDial(t *testing.T) {
-	testkit.KnownIssue(t, `recovery.first`, "after a change of address in an outage, another outage within the minute can have its first dial late, to be sure of the limit of six")
-	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration { return w.losesItsCarrierAfterChanges(0) })
+	testkit.KnownIssue(t, dialInDoubt+`.*recovery.first`, "after a change of address in an outage, another outage within the minute can have its first dial late, to be sure of the limit of six")
+	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
+		w.doubt = check.Readdressed
+		w.losesItsCarrierAfterChanges(0)
+		return w.mustFetch(1000, second)
+	})
 }
 
 // The answer to its first hello is on the way, and the repeat leaves from a new address.

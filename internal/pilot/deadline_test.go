@@ -197,6 +197,7 @@ func TestTheLastQUICDialIsInTimeOnASlowLink(t *testing.T) {
 func (w *world) comesBackAs(d time.Duration, settings string, noTCP bool) time.Duration {
 	f := w.fetch(endless)
 	w.Run(80 * second)
+	w.expectFlowing(f)
 	return w.outlasts(f, d, func() {
 		w.NoTCP = noTCP
 		w.fault("set " + settings)
@@ -246,16 +247,36 @@ func TestTheLastCallLeavesNoGapOnEitherTransport(t *testing.T) {
 func TestTheLastCallReachesANetworkSlowerThanASecond(t *testing.T) {
 	testkit.KnownIssue(t, `the state is expired`, "an outage of over 296 s can expire the session if it ends on a network with a round trip of over a second")
 	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
-		return w.comesBackAs(299*second, "block-udp=true rtt=1300ms", false)
+		w.comesBackAs(299*second, "block-udp=true rtt=1300ms", false)
+		return w.mustFetch(1000, 90*second)
 	})
+}
+
+// These are the ceilings of the expected failures beside them.
+func TestAnOutageJustShortOfTheKnownLossesIsOutlasted(t *testing.T) {
+	testkit.Slow(t)
+	t.Run("the network comes back slow", func(t *testing.T) {
+		seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
+			return w.comesBackAs(294*second, "block-udp=true rtt=1300ms", false)
+		})
+	})
+	t.Run("it was slow, and loses UDP", func(t *testing.T) {
+		seeds(t, "clean,rtt=900ms", func(_ *testing.T, w *world) time.Duration { return w.losesUDPInAnOutageOf(298 * second) })
+	})
+}
+
+func (w *world) losesUDPInAnOutageOf(d time.Duration) time.Duration {
+	w.Run(70 * second)
+	download := w.fetch(endless)
+	w.Run(2 * second)
+	w.expectFlowing(download)
+	return w.outlasts(download, d, func() { w.fault("set block-udp=true") })
 }
 
 func TestTheLastCallGetsThroughASlowLinkThatHasLostUDP(t *testing.T) {
 	testkit.KnownIssue(t, `the state is expired`, "if UDP is blocked during an outage of 300 s, a session can expire on a link with a round trip of 800 ms or more")
 	seeds(t, "clean,rtt=900ms", func(_ *testing.T, w *world) time.Duration {
-		w.Run(70 * second)
-		download := w.fetch(endless)
-		w.Run(2 * second)
-		return w.outlasts(download, 300*second, func() { w.fault("set block-udp=true") })
+		w.losesUDPInAnOutageOf(300 * second)
+		return w.mustFetch(1000, 80*second)
 	})
 }

@@ -277,11 +277,13 @@ func TestAFailoverNeedsNoDialThoughNoExitAnswersAtFirst(t *testing.T) {
 	primary.Crash()
 	w.until(30*second, "failover", func() bool { return w.count(report.Failover) > 0 })
 	w.Run(5 * second)
+	w.expectAtMost(report.Dial, 8)
+	w.mustFetch(1000, second)
 }
 
 // The primary names two relays, and the one that the client dials is cut off next.
 func TestAFailoverNeedsNoDialThoughThePartitionSpreads(t *testing.T) {
-	testkit.KnownIssue(t, `stream reset \(failover\)|1 failover events`, "a failover can cost a dial if a partition spreads to the relay that the client has just dialled")
+	testkit.KnownIssue(t, `stream reset \(failover\)|^1 failover events`, "a failover can cost a dial if a partition spreads to the relay that the client has just dialled")
 	w := newWorld(t, "clean", 1)
 	f := w.fetch(endless)
 	w.Run(10 * second)
@@ -297,6 +299,8 @@ func TestAFailoverNeedsNoDialThoughThePartitionSpreads(t *testing.T) {
 	w.primary().CutOff(spared[slices.IndexFunc(spared, w.hasUsed)].Addr)
 	w.Run(2 * second)
 	w.goesOn(f)
+	w.expectAtMost(report.Dial, 6)
+	w.mustFetch(1000, second)
 }
 
 func TestNewRequestsAreKeptFromAPrimaryThatCannotAnswer(t *testing.T) {
@@ -333,4 +337,6 @@ func TestAFailoverNeedsNoDialThoughTheOnlyDetourIsBlocked(t *testing.T) {
 	w.cutOffAllButAnUnusedRelay()
 	w.until(15*second, "failover", func() bool { return w.count(report.Failover) > 0 })
 	w.expect(report.Dial, dials)
+	w.expectAtMost(report.Dial, dials+1)
+	w.mustFetch(1000, second)
 }

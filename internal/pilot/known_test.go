@@ -16,15 +16,23 @@ func TestServiceReturnsSoonWhileSomeRelayWorks(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
 	testkit.KnownIssue(t, `a stream stood for`, "at 30% loss, service can stop for one to three minutes when most relays are blocked at once, or UDP is")
-	const limit = 20 // seconds
+	const goal = 20 // seconds
+	ceilings := map[string]float64{"blocked-8": 75, "blocked-10": 150, "udp-blocked": 110}
 	for _, row := range sim.Rows {
-		if !slices.Contains([]string{"blocked-8", "blocked-10", "udp-blocked"}, row.Name) {
+		ceiling, listed := ceilings[row.Name]
+		if !listed {
 			continue
 		}
 		for seed := range uint64(10) {
 			score, err := row.Try(seed+1, false, sim.Options{})
 			testkit.Check(t, err)
-			if worst := slices.Max(score.Samples[sim.Stall]); worst > limit {
+			for _, err := range score.Broken {
+				t.Errorf("%s, seed %d: %v", row.Name, seed+1, err)
+			}
+			switch worst := slices.Max(score.Samples[sim.Stall]); {
+			case worst > ceiling:
+				t.Errorf("%s, seed %d: a stall of %.0f s is over the ceiling", row.Name, seed+1, worst)
+			case worst > goal:
 				t.Errorf("%s, seed %d: a stream stood for %.0f s", row.Name, seed+1, worst)
 			}
 		}
@@ -33,7 +41,7 @@ func TestServiceReturnsSoonWhileSomeRelayWorks(t *testing.T) {
 
 func TestAClientThatSavesDataAbandonsAFrozenSpare(t *testing.T) {
 	t.Parallel()
-	testkit.KnownIssue(t, `no abandonment within|P4.abandon`, "with --save-data, a spare that freezes beside a trickle is not abandoned within 3 s")
+	testkit.KnownIssue(t, missedGoal+`|P4.abandon`, "with --save-data, a spare that freezes beside a trickle is not abandoned within 3 s")
 	w := newWorld(t, "clean", 1)
 	w.SaveData = true
 	w.Restart()
@@ -45,5 +53,5 @@ func TestAClientThatSavesDataAbandonsAFrozenSpare(t *testing.T) {
 	links := w.Pilot.Links()
 	spare := links[slices.IndexFunc(links, (*pilot.Link).Held)]
 	w.fault(fmt.Sprint("freeze relay=", spare.Addr()))
-	w.until(3*second, "abandonment", func() bool { return givenUp(spare) })
+	w.untilLate(3*second, 12*second, "abandonment", func() bool { return givenUp(spare) })
 }

@@ -9,11 +9,11 @@ import (
 
 // Its first two dials repeat, and so may count twice. A fourth would leave no place for the one that is promised.
 func TestAClientThatStartsInAnOutageIsOnlineSoonAfterIt(t *testing.T) {
-	testkit.KnownIssue(t, `no end of a fetch`, "if a new client's first three dials go unanswered, its fourth waits 29 s")
+	testkit.KnownIssue(t, missedGoal, "if a new client's first three dials go unanswered, its fourth waits 29 s")
 	w := newWorld(t, "clean,loss=100%", 1)
 	w.Run(12 * second)
 	w.fault("set loss=0")
-	w.mustFetch(1000, 10*second)
+	w.fetchLate(10*second, 25*second)
 }
 
 func TestThePromisedDialsAreMadeOnASlowDisk(t *testing.T) {
@@ -22,5 +22,16 @@ func TestThePromisedDialsAreMadeOnASlowDisk(t *testing.T) {
 	w.busy()
 	w.SlowDisk = 2 * second
 	w.fault("blackout for=100s")
+	began := w.Now
 	w.Run(2 * time.Minute)
+	last, ceiling := began, 5*second // for the first, of which 2 s go to noticing the outage
+	for _, at := range w.Dials {
+		if at > began && last < began+100*second {
+			if at-last > ceiling {
+				t.Errorf("no dial was made from %v to %v", last, at)
+			}
+			last, ceiling = at, 32*second
+		}
+	}
+	w.mustFetch(1000, second)
 }

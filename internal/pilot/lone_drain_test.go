@@ -18,10 +18,12 @@ func (w *world) drainAlone() (restart func()) {
 }
 
 func TestNewStreamsDoNotWaitOutTheDrainOfTheOnlyExit(t *testing.T) {
-	testkit.KnownIssue(t, `no end of a fetch within`, "while the only exit drains for a restart, new streams wait until it is back")
+	testkit.KnownIssue(t, missedGoal, "while the only exit drains for a restart, new streams wait until it is back")
 	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
-		w.drainAlone()
-		w.mustFetch(1000, 7*second) // the dead exits are asked first
+		w.After(time.Minute, w.drainAlone())
+		if w.fetchLate(7*second, 68*second) > 7*second { // the dead exits are asked first
+			return 0
+		}
 		w.Run(40 * second)
 		return w.mustFetch(1000, second)
 	})
@@ -51,9 +53,9 @@ func TestAStreamAtTheEndOfTheOnlyExitsDrainWaitsForItsReturn(t *testing.T) {
 }
 
 func TestANewClientIsServedWhileTheOnlyExitDrains(t *testing.T) {
-	testkit.KnownIssue(t, `no end of a fetch within`, "a client that starts while the only exit is stopping waits until that has restarted")
+	testkit.KnownIssue(t, missedGoal, "a client that starts while the only exit is stopping waits until that has restarted")
 	w := newWorld(t, "clean", 1)
-	w.drainAlone()
+	w.After(time.Minute, w.drainAlone())
 	w.Restart()
-	w.mustFetch(1000, 10*second)
+	w.fetchLate(10*second, 68*second)
 }

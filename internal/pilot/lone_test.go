@@ -19,12 +19,14 @@ func TestALoneClientSoonTriesTLSAtHeavyLoss(t *testing.T) {
 	for seed := range uint64(runs) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			w := newWorld(t, "freeze-25,freeze-packets=16,allow-names=relay.example", seed)
-			w.fetch(endless)
+			f := w.fetch(endless)
 			if w.Run(30 * second); !w.dialled(0, func(e report.Event) bool { return e.Kind == "tls" }) {
 				slow++
 			}
+			w.until(75*second, "working stream", func() bool { return f.got() > 200_000 })
 		})
 	}
+	expectRare(t, slow, runs, 0.27)
 	if slow > runs/10 {
 		t.Errorf("%d of %d clients had not tried tls after 30 s", slow, runs)
 	}

@@ -11,9 +11,11 @@ import (
 // An exit that has lost power looks like one that is cut off, for which the client must wait.
 func TestASessionIsSoonReportedLostWhenItsExitsLosePower(t *testing.T) {
 	t.Parallel()
-	testkit.KnownIssue(t, `^no session_lost within`, "if both of a session's exits die unseen and the primary stays away, open streams hang for up to six minutes")
+	testkit.KnownIssue(t, missedGoal, "if both of a session's exits die unseen and the primary stays away, open streams hang for up to six minutes")
 	lost := func(w *world, limit time.Duration) time.Duration {
-		return w.until(limit, "session_lost", func() bool { return w.count(report.SessionLost) > 0 })
+		return w.untilLate(limit, 365*second, "end of the session", func() bool {
+			return w.count(report.SessionLost)+w.count(report.SessionExpired) > 0
+		})
 	}
 	t.Run("both", func(t *testing.T) {
 		seeds(t, "lossy", func(_ *testing.T, w *world) time.Duration {

@@ -118,6 +118,7 @@ func TestAClientThatWasBackOnlyDuringACutHasFiveMinutesMore(t *testing.T) {
 	w.Run(100 * second)
 	w.outageAfter(time.Minute, 200*second, sim.Exit.PartFromRelays)
 	w.goesOn(f)
+	w.mustFetch(1000, 5*second)
 }
 
 // A blow is one fault of the link, or of the exits that first held a session. Those that last do so for 50 s.

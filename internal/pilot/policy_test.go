@@ -68,7 +68,8 @@ func TestPolicies(t *testing.T) {
 					t.Fatal(err)
 				}
 				stood := sim.Unlucky(score.Broken, check.OnlyTLS)
-				if !stood && len(score.Broken) > 0 {
+				excused := stood && run >= uint64(seeds) // only the further runs, which measure its rate
+				if !excused && len(score.Broken) > 0 {
 					t.Errorf("seed %d: %v", run+1, score.Broken)
 				}
 				if worst := slices.Max(score.Samples[c.measure]); worst > c.limit && run < uint64(seeds) {

@@ -70,7 +70,7 @@ func TestAClientThatStopsAtOnceStillSendsWhatWasClosed(t *testing.T) {
 }
 
 func TestTheFewRelaysThatWorkAreFoundSoonAfterAnOutage(t *testing.T) {
-	testkit.KnownIssue(t, `no end of a fetch within`, "where most relays are blocked, a client can take minutes after an outage to find one that works")
+	testkit.KnownIssue(t, missedGoal+`|P2.restarts`, "where most relays are blocked, a client can take minutes after an outage to find one that works")
 	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
 		w.mustFetch(1000, 5*second)
 		for _, relay := range w.Relays()[:11] {
@@ -78,7 +78,7 @@ func TestTheFewRelaysThatWorkAreFoundSoonAfterAnOutage(t *testing.T) {
 		}
 		w.fault("blackout for=80s")
 		w.Run(80 * second)
-		return w.mustFetch(1000, 150*second)
+		return w.fetchLate(150*second, 16*time.Minute)
 	})
 }
 

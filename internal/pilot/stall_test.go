@@ -65,7 +65,7 @@ func TestAFreezeIsNoticedInTimeBehindALongQueue(t *testing.T) {
 
 // No round trip can then show that a carrier worked within the last three seconds.
 func TestAFreezeIsNoticedInTimeOnAnyRoute(t *testing.T) {
-	testkit.KnownIssue(t, `no abandonment within`, "while every round trip takes over 2.3 s, a frozen carrier can be abandoned a round trip late")
+	testkit.KnownIssue(t, missedGoal+`|P4.abandon`, "while every round trip takes over 2.3 s, a frozen carrier can be abandoned a round trip late")
 	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration { return w.freezesAtARoundTripOf("3s") })
 }
 
@@ -85,7 +85,7 @@ func (w *world) freezesAtARoundTripOf(rtt string) time.Duration {
 	w.expect(report.CarrierAbandoned, alarms)
 	frozen := len(w.Pilot.Links())
 	w.fault("freeze")
-	return w.until(3*second, "abandonment", func() bool { return w.count(report.CarrierAbandoned) >= alarms+frozen })
+	return w.untilLate(3*second, 5*second, "abandonment", func() bool { return w.count(report.CarrierAbandoned) >= alarms+frozen })
 }
 
 // A fade looks like a throttle, and its end like a quicker carrier.

@@ -11,7 +11,7 @@ import (
 // These are the sessions that come back last in a storm; see journal/the-storms-tail.md.
 
 func TestAYoungClientGetsPastOneMoreBlockedRelay(t *testing.T) {
-	testkit.KnownIssue(t, `no end of a fetch within`, "a client that loses its relays in its first minute waits 30 s with a dial left, if its next dial goes unanswered")
+	testkit.KnownIssue(t, missedGoal, "a client that loses its relays in its first minute waits 30 s with a dial left, if its next dial goes unanswered")
 	w := newWorld(t, "clean", 1)
 	w.mustFetch(1000, 5*second)
 	w.Run(15 * second)
@@ -21,11 +21,11 @@ func TestAYoungClientGetsPastOneMoreBlockedRelay(t *testing.T) {
 	}
 	// Whichever relay it tries next is blocked too.
 	w.fault("blackout for=5s")
-	w.mustFetch(1000, 10*second)
+	w.fetchLate(10*second, 35*second)
 }
 
 func TestAClientWithFewGoodRelaysKeepsADialForTheirLoss(t *testing.T) {
-	testkit.KnownIssue(t, `no end of a fetch within`, "a client with only one relay that does not freeze spends its second minute's dials too, and waits for the next if that relay is then blocked")
+	testkit.KnownIssue(t, missedGoal, "a client with only one relay that does not freeze spends its second minute's dials too, and waits for the next if that relay is then blocked")
 	w := newWorld(t, "clean,freeze=100%", 1)
 	w.until(second, "a dial", func() bool { return len(w.status().Carriers) > 0 })
 	good := w.status().Carriers[0].Relay
@@ -35,5 +35,5 @@ func TestAClientWithFewGoodRelaysKeepsADialForTheirLoss(t *testing.T) {
 		w.Run(5 * second)
 	}
 	w.fault("burn relay=" + good)
-	w.mustFetch(1000, 10*second) // a relay that freezes would pass so little
+	w.fetchLate(10*second, 45*second) // a relay that freezes would pass so little
 }

@@ -25,9 +25,11 @@ type world struct {
 	*sim.Stage
 	t    *testing.T
 	open string // matches the clauses that this story is known to break
-	// A promise that breaks in the known hardship adds one to unlucky, which the test must bound.
+	// A promise that breaks in the known hardship adds one to unlucky, which the test must bound, and is reported as a known failure.
 	known   []check.Hardship
 	unlucky *atomic.Int64
+	// In an expected failure, a promise that breaks in this hardship is reported as dialInDoubt.
+	doubt check.Hardship
 }
 
 // seeds runs a story in a few worlds, or in PILOT_SEEDS of them. A story may
@@ -113,6 +115,13 @@ func newWorldWithExits(t *testing.T, profile string, seed uint64, relays, exits 
 		broken := w.Judge()
 		if sim.Unlucky(broken, w.known...) {
 			w.unlucky.Add(1)
+			testkit.KnownFailure(t, "a promised dial can be late while the limit of six is in doubt", fmt.Sprint(broken))
+			broken = nil
+		}
+		if w.doubt != "" && sim.Unlucky(broken, w.doubt) {
+			for _, err := range broken {
+				t.Errorf("a dial was late while flows were in doubt: %v", err)
+			}
 			broken = nil
 		}
 		for _, err := range broken {

@@ -7,6 +7,7 @@ import (
 
 	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/lab/check"
 )
 
 // The dials of a client's start take four of the six places for its first minute.
@@ -134,17 +135,22 @@ func TestAClientWhoseFirstRelayIsBlockedRestartsAtOnce(t *testing.T) {
 
 // Four dials and the repeats of two, which no relay can vouch for, may have been six flows.
 func TestAClientWhoseFirstRelayIsBlockedRestartsAtOnceOnALossyLink(t *testing.T) {
-	testkit.KnownIssue(t, `no end of a fetch within`, "on a lossy link, a client whose first two dials both had to repeat themselves and that restarts in its first minute can wait out that minute")
+	testkit.KnownIssue(t, missedGoal+"|"+dialInDoubt, "on a lossy link, a client whose first two dials both had to repeat themselves and that restarts in its first minute can wait out that minute")
 	t.Parallel()
-	for seed := range uint64(seedCount(16)) { // about one in four does
+	runs, late := seedCount(16), 0
+	for seed := range uint64(runs) {
 		w := newWorld(t, "lossy", seed)
 		w.fetch(endless)
 		w.Run(time.Millisecond)
 		w.fault(fmt.Sprint("burn relay=", w.Pilot.Links()[0].Addr()))
 		w.Run(20 * second)
+		w.doubt = check.Restarted
 		w.Restart()
-		w.mustFetch(1000, 10*second)
+		if w.fetchLate(10*second, 45*second) > 10*second {
+			late++
+		}
 	}
+	expectRare(t, late, runs, 0.35)
 }
 
 // Its one carrier is its fifth dial, so the outage is promised none, and the last place is for the answer.

@@ -5,27 +5,14 @@ import (
 	"testing"
 
 	"larchway.example/larchway/internal/base/testkit"
-
-	"larchway.example/larchway/internal/lab/check"
 )
-
-// This seed now kills its client just after unanswered packets. The late dial
-// that follows is a known issue, and nothing else is excused.
-func TestASeedThatNowMeetsALateDialAfterARestart(t *testing.T) {
-	t.Parallel()
-	for _, err := range run(t, must(Find("censor")), 500371, Options{}).Broken {
-		if !Unlucky([]error{err}, check.Restarted) || !strings.Contains(err.Error(), "recovery.steady") {
-			t.Error(err)
-		}
-	}
-}
 
 // A seed goes another way once the client does, so these keep only a part of their faults in reach.
 func TestSeedsThatOnceFailed(t *testing.T) {
 	testkit.Slow(t)
 	for scenario, seeds := range map[string][]uint64{
 		"weather": {88000892, 88001577, 88001531, 55001695, 92000499},
-		"censor":  {501002153, 16000859, 88001819, 88000716, 601280, 95000431},
+		"censor":  {501002153, 16000859, 88001819, 88000716, 500371, 601280, 95000431},
 		"chaos":   {927002059, 88000101, 88001246, 84000754, 600168},
 		"outage":  {500560, 600099, 92000168, 107001693},
 	} {
