@@ -66,6 +66,8 @@ These are the sessions that expired, before and after. Every second seed had a c
 
 With nothing blocked, the CDN, or the CDN and the relays in use, 5 of 216 lossy runs expired before and 7 after, with the CDN's dial 2 s earlier than it is now. Starting that dial at 6.3 or 7.3 s before the deadline, and not 5.3 s, lost every lossy session at 300 s with UDP blocked.
 
+The test of the lossy story, whose seeds are others, loses 8 sessions of 50 at 280 s. That is near the 13% in which all three SYNs fail.
+
 **The cost.** The CDN's dial on a lossy link has three SYNs, where it had eight, so a few more sessions expire in an outage's last three seconds. An outage that ends in its last 72 s can wait up to 40 s for the next dial.
 
 **Two uplinks are left as they were.** Four single shots over TCP and two over UDP take all six places. That leaves none for the look, and no shot that a slow uplink could answer, which is what undid the first attempt.
