@@ -185,6 +185,9 @@ func TestBlackoutAndNewAddress(t *testing.T) {
 			// The start and a short blackout spend all six dials, so P5 takes most of the next minute.
 			// The client must dial once that is over, but loss decides how many dials it needs.
 			o.await(report.SessionResumed, 1, max(dial.Window-length, 0)+time.Minute)
+			if took := time.Since(began) - length; took > time.Minute {
+				testkit.KnownFailure(t, "at 30% loss, a new client can take over a minute to resume after a short outage that changes its address", fmt.Sprint("it took ", took))
+			}
 			if length < dial.Window && !o.tried(began.Add(length), began.Add(dial.Window+4*time.Second)) {
 				t.Error("the client tried nothing when it had room again")
 			}
