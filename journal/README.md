@@ -343,6 +343,8 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [A client outlives its account](bugs/an-account-that-ends.md)
 - [An expired certificate is refused](bugs/an-expired-certificate-is-refused.md), which replaces part of [A repeated login and an expired certificate passed](bugs/repeated-logins.md)
 - [A session was lost while its exits still held it](bugs/silence-is-not-an-answer.md), whose last section is replaced by [A port that refuses ends no session](a-refusing-port-ends-no-session.md)
+- [A session expired on a link that was only slow](bugs/a-slow-round-trip.md)
+- [The status blamed an exit that had no fault](bugs/a-status-that-blamed-the-exit.md)
 - [A last call behind a queue](bugs/a-last-call-behind-a-queue.md)
 - [Sessions expired inside their five minutes](bugs/the-last-call.md)
 - [A quic carrier came up and was never heard](bugs/a-late-hello.md)
@@ -640,3 +642,4 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [The storm broke clauses when the lab was short of CPU](bugs/a-storm-on-a-starved-lab.md)
 - [The checker missed two kinds of carrier that worked](bugs/the-checker-missed-working-carriers.md)
 - [Loosened tests, restored](loosened-tests-restored.md)
+- [Ceilings for the pilot's expected failures](ceilings-for-the-pilot.md)
