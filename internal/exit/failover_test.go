@@ -29,6 +29,7 @@ type trial struct {
 	bed    *testbed.Bed
 	client *testbed.Client
 	user   *load.User
+	stalls *bedtest.StallMeter
 	stop   func() // ends the load
 }
 
@@ -43,7 +44,7 @@ func startTrial(t *testing.T, attach testbed.Attachment, exits int, mix load.Mix
 func startTrialOf(t *testing.T, profile string, mix load.Mix, cfg testbed.Config) *trial {
 	t.Parallel()
 	bed, client := bedtest.Start(t, profile, cfg)
-	r := &trial{T: t, bed: bed, client: client, user: client.User()}
+	r := &trial{T: t, bed: bed, client: client, user: client.User(), stalls: bedtest.WatchStalls(t)}
 	r.user.Overtime = load.DefaultTimeout // for the requests that are under way at the end
 	began := time.Now()
 	r.allow(trialTime)
@@ -77,17 +78,15 @@ func (r *trial) awaitFullPool() {
 	r.Helper()
 	const tick, queue = 25 * time.Millisecond, 100 * time.Millisecond // a client takes no shorter delay for a queue
 	full := func() bool { return len(r.events(report.CarrierUp)) >= 4 }
-	began, stall := time.Now(), time.Duration(0)
-	for !full() && (stall < queue || time.Since(began) < testkit.Patience) {
+	began := time.Now()
+	for !full() && (r.stalls.Longest() < queue || time.Since(began) < testkit.Patience) {
 		if r.ctx.Err() != nil {
 			r.Fatal("the idle client did not fill its pool")
 		}
-		due := time.Now().Add(tick)
 		time.Sleep(tick)
-		stall = max(stall, time.Since(due))
 	}
 	if !full() {
-		testkit.KnownFailure(r, "an idle client takes its machine's stalls for a queue, and dials fewer spares", fmt.Sprint("its spares were late, with stalls of up to ", stall))
+		testkit.KnownFailure(r, "an idle client takes its machine's stalls for a queue, and dials fewer spares", fmt.Sprint("its spares were late, with stalls of up to ", r.stalls.Longest()))
 	}
 	for !full() {
 		r.must(r.client.User().Download(r.ctx, 32<<10))
@@ -216,7 +215,7 @@ func (r *trial) verdict(failovers, lost int, exercised ...string) {
 	var checker check.Checker
 	r.must(checker.AddFiles(filepath.Join(r.bed.Dir, testbed.HistoryFile)))
 	result := checker.Check()
-	if err := bedtest.MayStall(r, result).Err(append(exercised, "P1.prefix", "P3.once")...); err != nil {
+	if err := r.stalls.WithoutExcusedStalls(r, result).Err(append(exercised, "P1.prefix", "P3.once")...); err != nil {
 		_ = result.Table(r.Output())
 		r.Error(err)
 	}
