@@ -105,7 +105,7 @@ func (b *buffers) tidy(now session.Time) (next session.Time) {
 	if b.wide && t.tunnel.Narrow() {
 		b.wide = false
 		b.send.resize(narrowSend)
-		b.receive.pin(narrowReceive)
+		b.receive.shrink(narrowReceive)
 	}
 	if !b.wide {
 		b.tidyAt = session.Never
@@ -161,7 +161,7 @@ func (b *sendBuffer) resize(n int) {
 // what the kernel makes of it. The kernel enlarges a buffer when it is read, so
 // it is checked after each read, and set back if the loan is refused.
 //
-// It is pinned only while it is idle, or as a last resort. A pinned buffer drops what it has no room
+// It is pinned only as a last resort. A pinned buffer drops what it has no room
 // for, even within the window that it advertised. If the stream is stalled then,
 // the destination backs off by minutes, and nothing that a receiver can send
 // makes it try sooner. The kernel stretches a buffer that is not pinned instead.
@@ -171,7 +171,7 @@ type receiveBuffer struct {
 
 	floor    int
 	borrowed int // on top of that
-	// promised is the most that is left of the window that a pinned buffer advertised, or zero.
+	// promised is the most that is left of the window that a shrunken buffer advertised, or zero.
 	promised int
 	held     bool // it is pinned until the next read
 	// invited is what it held and had offered when it was first reviewed in this stall, or zero.
@@ -188,10 +188,7 @@ func (b *receiveBuffer) review(n int) {
 			b.sock.unpinReceive(b.charged())
 		}
 	} else if b.promised > 0 {
-		if b.promised = max(b.promised-n, b.floor); b.promised == b.floor || b.pay(b.promised, b.lender.Honour) {
-			b.sock.unpinReceive(b.promised)
-			b.promised = 0
-		}
+		b.honour(n)
 	} else if size := b.sock.receiveSize(); size > b.charged() {
 		// The kernel can leap past maxBuffer, and advertise a window to match.
 		if !b.pay(min(size, maxBuffer), b.lender.Borrow) || size > maxBuffer {
@@ -199,6 +196,21 @@ func (b *receiveBuffer) review(n int) {
 		}
 	}
 }
+
+// honour pays for what is left of the promised window after a read of n bytes.
+// Only if the exit has no memory for that is the buffer pinned.
+func (b *receiveBuffer) honour(n int) {
+	b.promised = max(b.promised-n, b.floor)
+	if b.promised > b.floor && !b.pay(b.promised, b.lender.Honour) {
+		b.pin()
+		return
+	}
+	b.sock.unpinReceive(b.promised)
+	b.promised = 0
+}
+
+// pin holds the buffer to what is paid for. If the socket is closed, the next read says so.
+func (b *receiveBuffer) pin() { _ = b.sock.SetReadBuffer(b.charged() / 2) }
 
 // hold is review for a stream that goes on without a grant. Linux rounds its window up
 // to the scale, so segments that are smaller than that never close it, and it stretches
@@ -214,7 +226,7 @@ func (b *receiveBuffer) hold() {
 	size := b.sock.receiveSize()
 	if size > b.charged() && (size > maxBuffer || !b.pay(size, b.lender.Honour)) && size > max(b.charged(), b.invited)+overrun {
 		b.held = true
-		_ = b.sock.SetReadBuffer(b.charged() / 2) // as in pin
+		b.pin()
 	}
 }
 
@@ -230,17 +242,17 @@ func (b *receiveBuffer) pay(size int, lend func(int) bool) bool {
 // idle gives back the loan of an empty buffer.
 func (b *receiveBuffer) idle() {
 	if b.borrowed > 0 {
-		b.pin(b.floor)
+		b.shrink(b.floor)
 	}
 }
 
-// pin makes an empty buffer as small as a new floor. It stays pinned for a while,
-// since the large window that it advertised cannot be taken back.
-func (b *receiveBuffer) pin(floor int) {
+// shrink makes an empty buffer as small as a new floor. The large window that it advertised
+// cannot be taken back, so the kernel may stretch it for a burst until that is reviewed.
+func (b *receiveBuffer) shrink(floor int) {
 	b.promised, b.held = max(b.promised, b.charged()), false
 	b.lender.Repay(b.borrowed)
 	b.floor, b.borrowed = floor, 0
-	_ = b.sock.SetReadBuffer(floor / 2) // if it is closed, the next read says so
+	b.sock.unpinReceive(floor)
 }
 
 // widen raises a narrow buffer's floor.
@@ -249,7 +261,6 @@ func (b *receiveBuffer) widen() {
 	b.lender.Repay(b.borrowed - (size - usualReceive))
 	b.floor, b.borrowed = usualReceive, size-usualReceive
 	if b.promised > size {
-		_ = b.sock.SetReadBuffer(size / 2) // as in pin
 		b.review(0)
 		return
 	}

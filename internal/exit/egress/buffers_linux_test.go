@@ -121,3 +121,40 @@ func TestABufferThatLeapsPastItsLimitIsKeptAtTheLimit(t *testing.T) {
 		t.Errorf("%d bytes are charged, for a buffer of %d", b.charged(), b.sock.receiveSize())
 	}
 }
+
+// The burst comes before the exit can look at the socket, so only the kernel can make room for it.
+func TestABurstAfterARestIsTakenBeforeItIsReviewed(t *testing.T) {
+	const burst = 4 * usualReceive
+	f, c := pair(t, 16<<20)
+	f.awaitConnection()
+	f.between(func() { // this enlarges the buffer, as the kernel does by itself only for a fast reader
+		testkit.Check(t, setOption(f.tcp.sock.polled, unix.SOL_SOCKET, unix.SO_RCVLOWAT, 4*burst))
+		testkit.Check(t, setOption(f.tcp.sock.polled, unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1))
+	})
+	testkit.Must(c.Write(make([]byte, 16<<20)))
+	f.await("the fast phase", func() bool { return f.room == 0 })
+	var offered int
+	var taken bool
+	f.between(func() {
+		b := &f.tcp.buffers.receive
+		b.idle()
+		offered = b.sock.invited()
+		if offered < 2*burst {
+			return
+		}
+		go func() { _, _ = c.Write(make([]byte, burst)) }()
+		for end := time.Now().Add(5 * time.Second); !taken && time.Now().Before(end); time.Sleep(time.Millisecond) {
+			_ = control(b.sock.polled, func(fd int) error {
+				waiting, err := unix.IoctlGetInt(fd, unix.SIOCINQ)
+				taken = waiting == burst
+				return err
+			})
+		}
+	})
+	if offered < 2*burst {
+		t.Skip("this kernel offered a small window, or does not tell")
+	}
+	if !taken {
+		t.Errorf("a burst of %d bytes was not taken, within a window of %d", burst, offered)
+	}
+}
