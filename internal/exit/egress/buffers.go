@@ -191,7 +191,9 @@ func (b *receiveBuffer) review(n int) {
 		b.honour(n)
 	} else if size := b.sock.receiveSize(); size > b.charged() {
 		// The kernel can leap past maxBuffer, and advertise a window to match.
-		if !b.pay(min(size, maxBuffer), b.lender.Borrow) || size > maxBuffer {
+		// What grew with no read is filling with a burst, and is left to hold.
+		paid := b.pay(min(size, maxBuffer), b.lender.Borrow) && size <= maxBuffer
+		if !paid && n > 0 {
 			b.sock.unpinReceive(b.charged())
 		}
 	}
@@ -205,8 +207,8 @@ func (b *receiveBuffer) honour(n int) {
 		b.pin()
 		return
 	}
-	b.sock.unpinReceive(b.promised)
 	b.promised = 0
+	b.sock.releaseReceive()
 }
 
 // pin holds the buffer to what is paid for. If the socket is closed, the next read says so.
