@@ -58,6 +58,13 @@ The two are probably packets that came in the instant for which setting a size p
 since otherwise one user could have hundreds of large windows filled at once, unpaid. Its loan used to be refused
 whenever no carrier delivered, which is just when it matters; that rule is gone.
 
+## A burst after a rest
+
+A pinned idle buffer dropped part of a burst before the exit could look at it. With 200 rested downloads and an outage of 58 s at an exit with 512 MiB, 14 to 23 lost their ends.
+An idle buffer is now shrunk but not pinned. It is pinned at the first review only if its window cannot be paid for, so it can be unpaid for as long as that review takes. That alone left 3 of 200, in one run.
+Setting a size pins a buffer for an instant, so a buffer that a burst is filling is no longer resized. That left none, in one run, though the kernel still counted three drops.
+An exit with no memory left still pins, and so still breaks a window that it has advertised.
+
 ## The heap had a hole too
 
 In the same run 730 MB of the heap was pooled send batches. Each is a quarter of a megabyte, and on an overloaded machine
