@@ -122,18 +122,27 @@ func userListCommand() *cobra.Command {
 		Short:   "List every account, with tabs between the columns",
 		Example: "  larchway user list mynet | column -t",
 	}), func(cmd *cobra.Command, a *authority.Authority) error {
+		var users []authority.User
+		for u, err := range a.Users() {
+			if err != nil {
+				return err
+			}
+			users = append(users, u)
+		}
+		describe, err := describer(cmd, a, users)
+		if err != nil {
+			return err
+		}
 		w, asJSON := bufio.NewWriter(cmd.OutOrStdout()), wantsJSON(cmd)
 		if !asJSON {
 			fmt.Fprintln(w, "NAME\tID\tSTATE\tPOOL\tEXPIRES\tKBIT/S\tSESSIONS\tQUOTA-MB")
 		}
-		for u, err := range a.Users() {
-			if err != nil {
-				return err
-			} else if asJSON {
-				_ = json.NewEncoder(w).Encode(api.Describe(&a.Registrar, u)) // Flush reports a failure
+		for _, u := range users {
+			if asJSON {
+				_ = json.NewEncoder(w).Encode(describe(u)) // Flush reports a failure
 				continue
 			}
-			state, expires := stateAndExpiry(u)
+			state, expires := stateText(describe(u)), expiryText(u.Expires)
 			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", u.Name, u.ID, state, cmp.Or(u.Pool, "-"), expires,
 				limitText(uint64(u.RateKbit)), limitText(uint64(u.MaxSessions)), limitText(uint64(u.QuotaMB)))
 		}
@@ -141,13 +150,25 @@ func userListCommand() *cobra.Command {
 	})
 }
 
+// stateAndExpiry goes by the terms alone.
 func stateAndExpiry(u authority.User) (state, expires string) {
-	state, expires = "active", "-"
-	setIf(u.Expired(time.Now()), &state, "expired")
-	setIf(u.Suspended, &state, "suspended")
-	setIf(u.Revoked, &state, "revoked")
-	setIf(!u.Expires.IsZero(), &expires, u.Expires.Format(time.RFC3339))
-	return state, expires
+	words := map[fleet.Lapse]string{fleet.NoLapse: "active", fleet.LapseRevoked: "revoked", fleet.LapseSuspended: "suspended", fleet.LapseExpired: "expired"}
+	return words[u.Lapse(time.Now(), u.Revoked, 0)], expiryText(u.Expires)
+}
+
+// stateText is an account's status in the commands' words, in which it is "user suspend" that disables one.
+func stateText(u *api.User) string {
+	if u.Status == "disabled" {
+		return "suspended"
+	}
+	return u.Status
+}
+
+func expiryText(expires time.Time) string {
+	if expires.IsZero() {
+		return "-"
+	}
+	return expires.Format(time.RFC3339)
 }
 
 func limitText(limit uint64) string {

@@ -1,13 +1,17 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
+	"larchway.example/larchway/internal/fleet/operator"
 	"larchway.example/larchway/internal/fleet/service/api"
 )
 
@@ -26,18 +30,21 @@ func printAccounts(cmd *cobra.Command, a *authority.Authority, ids ...fleet.Acco
 	if !wantsJSON(cmd) {
 		return nil
 	}
-	return a.Batch(func() error {
-		for _, id := range ids {
-			u, err := a.User(id)
-			if err == nil {
-				err = json.NewEncoder(cmd.OutOrStdout()).Encode(api.Describe(&a.Registrar, u))
-			}
-			if err != nil {
-				return err
-			}
+	users := make([]authority.User, len(ids))
+	err := a.Batch(func() (err error) {
+		for i := 0; i < len(ids) && err == nil; i++ {
+			users[i], err = a.User(ids[i])
 		}
-		return nil
+		return err
 	})
+	if err != nil {
+		return err
+	}
+	describe, err := describer(cmd, a, users)
+	for i := 0; i < len(users) && err == nil; i++ {
+		err = json.NewEncoder(cmd.OutOrStdout()).Encode(describe(users[i]))
+	}
+	return err
 }
 
 func printInvite(cmd *cobra.Command, a *authority.Authority, invite *fleet.Invite) error {
@@ -49,5 +56,54 @@ func printInvite(cmd *cobra.Command, a *authority.Authority, invite *fleet.Invit
 	if err != nil {
 		return err
 	}
-	return json.NewEncoder(cmd.OutOrStdout()).Encode(api.Describe(&a.Registrar, u).WithLink(invite))
+	describe, err := describer(cmd, a, []authority.User{u})
+	if err != nil {
+		return err
+	}
+	return json.NewEncoder(cmd.OutOrStdout()).Encode(describe(u).WithLink(invite))
+}
+
+// Exits have glanceWait, and glanceWaitEach for each account, to say whose quota is spent.
+const glanceWait, glanceWaitEach = 2 * time.Second, 50 * time.Microsecond
+
+// describer asks the exits about those accounts whose state depends on their use.
+func describer(cmd *cobra.Command, a *authority.Authority, users []authority.User) (func(authority.User) *api.User, error) {
+	now, isNew := time.Now(), map[fleet.AccountID]bool{}
+	for _, issued := range a.Issued() {
+		isNew[issued.ID] = true
+	}
+	var ids []fleet.AccountID
+	for _, u := range users {
+		if !isNew[u.ID] && u.Lapse(now, u.Revoked, u.Quota()) == fleet.LapseSpent {
+			ids = append(ids, u.ID)
+		}
+	}
+	uses, err := glance(cmd, a, ids)
+	if slices.ContainsFunc(ids, func(id fleet.AccountID) bool { return uses[id].AtLeast }) {
+		fmt.Fprintln(cmd.ErrOrStderr(), "Warning: not every exit has given its counts, so an account that is shown as active may have spent its quota.")
+	}
+	return func(u authority.User) *api.User {
+		if use, asked := uses[u.ID]; asked {
+			return api.Describe(&a.Registrar, u).WithUse(use.Use, use.AtLeast)
+		}
+		return api.Describe(&a.Registrar, u)
+	}, err
+}
+
+func glance(cmd *cobra.Command, a *authority.Authority, ids []fleet.AccountID) (map[fleet.AccountID]operator.Use, error) {
+	offline, _ := cmd.Flags().GetBool("offline") // false if there is no such flag
+	if offline || len(ids) == 0 {
+		uses := map[fleet.AccountID]operator.Use{}
+		for _, id := range ids {
+			uses[id] = operator.Use{AtLeast: true}
+		}
+		return uses, nil
+	}
+	o, err := operator.New(a)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(cmd.Context(), glanceWait+time.Duration(len(ids))*glanceWaitEach)
+	defer cancel()
+	return o.Glance(ctx, ids...), nil
 }

@@ -1,19 +1,28 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"larchway.example/larchway/internal/base/ctxtime"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/fleet/operator"
 )
 
-// wholeUse has what accounts have used, for those whose counts an exit vouches for.
+func userResetCommand() *cobra.Command {
+	c := onAccounts(&cobra.Command{Use: "reset NET --name NAME", Short: "Give accounts their whole quota again"})
+	return c.changing(askNothing, func(a *authority.Authority, users []authority.User) error { return a.ResetUse(users...) })
+}
+
+// wholeUse has what accounts have used, or is nil if the exits were not asked.
 type wholeUse map[fleet.AccountID]operator.Use
+
+// handOverWait is how long exits that have just started, or become keepers, may take to hand their counts over.
+const handOverWait = 10 * time.Second
 
 // asking returns the errand that fills it in.
 func (uses *wholeUse) asking(chosen func(*authority.Authority) ([]authority.User, error)) errand {
@@ -26,45 +35,28 @@ func (uses *wholeUse) asking(chosen func(*authority.Authority) ([]authority.User
 			}
 			return err
 		})
-		if *uses = (wholeUse{}); err == nil && len(users) > 0 {
-			*uses = o.WholeUsage(cmd.Context(), idsOf(users))
+		if err != nil || len(users) == 0 {
+			return err
 		}
-		return err
+		isBound := func(u authority.User) bool { return (*uses)[u.ID].AtLeast }
+		for end := time.Now().Add(handOverWait); ; {
+			*uses, _ = o.Usage(cmd.Context(), idsOf(users)...)
+			if !slices.ContainsFunc(users, isBound) || time.Now().After(end) || !ctxtime.Sleep(cmd.Context(), time.Second) {
+				return nil
+			}
+		}
 	}
 }
 
 func (uses wholeUse) total(u authority.User) (uint64, error) {
-	if uses == nil {
-		return 0, errors.New("a reset needs the exits' count of the use so far, so it cannot be made offline")
-	}
 	use, known := uses[u.ID]
-	if !known {
-		return 0, fmt.Errorf("no exit that has all the use of %q answers; repeat the command when more of them do", u.Name)
+	if !known || use.AtLeast {
+		return 0, fmt.Errorf("to correct the last reset of %q takes an answer from every exit; repeat the command when all answer, or reset the account first", u.Name)
 	}
 	return use.Total, nil
 }
 
-func userResetCommand() *cobra.Command {
-	c := onAccounts(&cobra.Command{Use: "reset NET --name NAME", Short: "Give accounts their whole quota again"})
-	var uses wholeUse
-	return c.changing(uses.asking(c.chosen), func(a *authority.Authority, users []authority.User) error {
-		for _, u := range users {
-			total, err := uses.total(u)
-			if uses[u.ID].Missed {
-				err = u.CheckTotal(total)
-			}
-			if err == nil {
-				err = a.ResetUse(u, total, uses[u.ID].Shares)
-			}
-			if err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-}
-
-// lowerResets follows a seizure. A reset forgives all that had been counted by then, and
+// lowerResets follows a seizure. An earlier release's reset forgives all that had been counted by then, and
 // would forgive the bytes that are now void a second time. One that does not say whose its bytes were is lowered to all that is left.
 func lowerResets(cmd *cobra.Command) error {
 	wereReset := (*authority.Authority).UsersThatWereReset

@@ -3,8 +3,10 @@ package main
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
 )
 
@@ -42,6 +44,7 @@ func seizeAfterAReset(t *testing.T, reset func(*desk)) {
 		d.run("node retire --name e1 --seized")
 		if state := d.run("user usage --name ada --json"); !strings.Contains(state, `"status":"limited"`) {
 			t.Error("it is served again")
+			d.contains("what it has used in all", state, `"lifetime_used_traffic":4000000`)
 		} else {
 			d.contains("its state", state, `"used_traffic":3000000,`)
 		}
@@ -58,22 +61,25 @@ func TestASeizureForgivesNoUseAfterAnEarlierReleasesReset(t *testing.T) {
 	seizeAfterAReset(t, func(d *desk) {
 		a := testkit.Must(authority.Open("net"))
 		defer a.Close()
-		testkit.Check(d, a.ResetUse(testkit.Must(a.FindUsers("ada"))[0], 31e6, nil))
+		testkit.Check(d, a.Amend(testkit.Must(a.FindUsers("ada")), func(terms *fleet.Account) {
+			terms.Reset = fleet.Reset{At: uint32(time.Now().Unix()), Bytes: 31e6}
+		}))
 	})
 }
 
-func TestAResetIsNotLoweredWhileAnExitIsDown(t *testing.T) {
+func TestAResetGivesAllBackThoughAnExitIsDown(t *testing.T) {
 	testkit.Slow(t)
-	d, _ := newLiveDesk(t)
+	d, exit := newLiveDesk(t)
+	ada := d.invite("user add --name ada --quota 2MB").Account
+	exit.Usage().Count(ada.ID, 3e6, 0)
+	d.run("user usage") // which has the exit sign its counts
+	d.contains("the list", d.run("user list"), "\tlimited\t")
+	for _, command := range []string{"user list", "user set --name ada --devices 2", "user invite --name ada"} {
+		d.contains(command, d.run(command+" --json"), `"status":"limited"`)
+	}
 	d.run("node add --role exit --name e2 --addr ~2:17000")
-	d.startExit("e2")
-	d.run("user add --name ada --quota 2MB")
-	d.run("user reset --name ada") // which waits until they vouch for her count
-	a := testkit.Must(authority.Open("net"))
-	testkit.Check(t, a.ResetUse(testkit.Must(a.FindUsers("ada"))[0], 5e6, nil)) // which these two exits have lost
-	testkit.Check(t, a.Close())
-	d.run("node add --role exit --name e3 --addr ~3:17000")
-	d.refuses("user reset --name ada", "less use than at its last reset")
-	d.run("node retire --name e3")
 	d.run("user reset --name ada")
+	exit.Usage().Count(ada.ID, 5, 0)
+	d.contains("its use", d.run("user usage --name ada --json"), `"used_traffic":5,"lifetime_used_traffic":3000005,"used_at_least":true`)
+	d.contains("the list", d.run("user list"), "\tactive\t")
 }

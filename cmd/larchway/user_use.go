@@ -17,7 +17,7 @@ import (
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/fleet/operator"
 	"larchway.example/larchway/internal/fleet/service/api"
-	"larchway.example/larchway/internal/fleet/usage"
+	"larchway.example/larchway/internal/fleet/usage/sheet"
 )
 
 func userUsageCommand() *cobra.Command {
@@ -64,6 +64,9 @@ func askUse(cmd *cobra.Command, users []authority.User) (map[fleet.AccountID]ope
 	if len(missed) == o.NumExits() {
 		return nil, errors.New("no exit answers")
 	}
+	if slices.ContainsFunc(users, func(u authority.User) bool { return sums[u.ID].AtLeast }) {
+		fmt.Fprintln(cmd.ErrOrStderr(), "Warning: the accounts have used at least this much. Not every exit has answered and handed over its counts.")
+	}
 	return sums, nil
 }
 
@@ -75,15 +78,15 @@ func printUsage(cmd *cobra.Command, r *authority.Registrar, users []authority.Us
 	w := bufio.NewWriter(cmd.OutOrStdout())
 	if wantsJSON(cmd) {
 		for _, u := range users {
-			_ = json.NewEncoder(w).Encode(api.Describe(r, u).WithUse(usage.Sum{Period: sums[u.ID].Period, Total: sums[u.ID].Total})) // Flush reports a failure
+			_ = json.NewEncoder(w).Encode(api.Describe(r, u).WithUse(sums[u.ID].Use, sums[u.ID].AtLeast)) // Flush reports a failure
 		}
 		return w.Flush()
 	}
 	fmt.Fprintln(w, "NAME\tSESSIONS\tMONTH-BYTES\tQUOTA-BYTES\tTOTAL-BYTES\tLAST-USE")
 	for _, u := range users {
-		e, used := sums[u.ID]
+		e := sums[u.ID]
 		last := "-"
-		if used {
+		if e.Last != sheet.Undated {
 			last = e.Last.Time().Format(time.RFC3339)
 		}
 		fmt.Fprintf(w, "%s\t%d\t%d\t%s\t%d\t%s\n", u.Name, e.Sessions, e.Period, limitText(u.Quota()), e.Total, last)

@@ -45,27 +45,25 @@ const MaxDevices = 32
 
 // A Reset has an account's use so far count against its quota no longer.
 type Reset struct {
-	At    uint32 // Unix seconds
-	Bytes uint64 // all that the account had ever used by then
+	At uint32 // Unix seconds
+	// Bytes is AllBytes. In a reset by an earlier release, it is all that the account had ever used by then.
+	Bytes uint64
 }
 
-// Shares are all of an account's bytes, by the exit that has counted them.
-type Shares map[NodeID]uint64
+// AllBytes marks a reset that begins a new period. Exits label what they count with the period, so it needs no total.
+const AllBytes = math.MaxUint64
 
-// Total adds them up.
-func (s Shares) Total() (bytes uint64) {
-	for _, share := range s {
-		bytes += share
+// Label names the period that the reset has begun. It is zero if there is none.
+func (r Reset) Label() uint32 {
+	if r.Bytes != AllBytes {
+		return 0
 	}
-	return bytes
+	return r.At
 }
 
-// Max returns the fuller of two views of the same use.
-func (s Shares) Max(other Shares) Shares {
-	if other.Total() > s.Total() {
-		return other
-	}
-	return s
+// Next returns the reset that follows r. Its label is a new one, even within the same second.
+func (r Reset) Next(now time.Time) Reset {
+	return Reset{At: max(uint32(now.Unix()), r.At+1), Bytes: AllBytes}
 }
 
 // Quota returns QuotaMB in bytes.

@@ -19,21 +19,11 @@ type Store struct {
 	Writer  Writer            `json:"writer"`
 	Entries [][]byte          `json:"entries,omitempty"`
 	Ask     []fleet.AccountID `json:"ask,omitempty"`
-	Split   []fleet.AccountID `json:"split,omitempty"` // those of Ask whose shares are wanted too
-	Ends    []Ticket          `json:"ends,omitempty"`  // the leases under which the entries were written
+	Ends    []Ticket          `json:"ends,omitempty"` // the leases under which the entries were written
 }
 
-// Sums has the use of those accounts that the exit keeps.
-type Sums map[fleet.AccountID]Sum
-
-// A Sum is one account's use.
-type Sum struct {
-	usage.Sum
-	Shares fleet.Shares `json:"shares,omitempty"`
-}
-
-// Max is as a usage.Sum's.
-func (s Sum) Max(other Sum) Sum { return Sum{s.Sum.Max(other.Sum), s.Shares.Max(other.Shares)} }
+// Sums has the use of those accounts that the exit keeps, or holds some counts of.
+type Sums map[fleet.AccountID]usage.Holding
 
 // Store succeeds once the exit's disk has the entries, or others that cover them.
 func (c *Client) Store(ctx context.Context, in Store) (Sums, error) {
@@ -58,13 +48,8 @@ func (s *Server) store(_ member, in *Store) (Sums, error) {
 	s.leases.end(time.Now(), in.Ends)
 	sums := Sums{}
 	for _, id := range in.Ask {
-		if sum, keeps := s.host.Keeper().SumOf(id); keeps {
-			sums[id] = Sum{Sum: sum}
-		}
-	}
-	for _, id := range in.Split {
-		if sum, keeps := sums[id]; keeps {
-			sums[id] = Sum{sum.Sum, s.host.Keeper().SharesOf(id)}
+		if sum, tells := s.host.Keeper().SumOf(id); tells {
+			sums[id] = sum
 		}
 	}
 	return sums, s.ledger.Saved()

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"larchway.example/larchway/internal/fleet"
-	"larchway.example/larchway/internal/fleet/directory"
 	"larchway.example/larchway/internal/fleet/usage"
 )
 
@@ -53,38 +52,7 @@ func (f usageFleet) Seized() (ids []fleet.NodeID) {
 	return ids
 }
 
-// Ready can be called while the member is still being made.
-func (f usageFleet) Ready() bool { return f.directory != nil && f.Member.Ready() }
-
-// MayHaveRun goes by what the relays carry, which outlives the exits' disks.
-func (f usageFleet) MayHaveRun(id fleet.NodeID) bool {
-	_, informed := f.backups.Latest(id)
-	r := f.ledger.Node(id)
-	return !informed || slices.Contains(f.backups.Started(), id) || r != nil && r.Exit != nil && f.met.has(r.Exit)
-}
-
-// CutOff is true while this exit reaches no majority of the exits, and most of the relays that it has heard are silent.
-// If only exits are silent they are taken to be down, since relays would bridge a cut.
-func (f usageFleet) CutOff() bool {
-	peers, reached := f.Peers(), 1
-	for _, p := range peers {
-		if p.Alive || f.directory.Bridged(p.ID) != nil {
-			reached++
-		}
-	}
-	if 2*reached > len(peers)+1 {
-		return false
-	}
-	heard, silent := 0, 0
-	for _, relay := range f.directory.Relays() {
-		if relay.Age < 3*directory.AnnounceInterval {
-			heard++
-		} else if !f.ledger.Retired(relay.ID) {
-			silent++
-		}
-	}
-	return silent > heard
-}
+func (f usageFleet) ResetOf(id fleet.AccountID) uint32 { return f.ledger.Reset(id).Label() }
 
 func (f usageFleet) Call(ctx context.Context, exit fleet.NodeID, r *usage.Request) (*usage.Reply, error) {
 	peers := f.Peers()

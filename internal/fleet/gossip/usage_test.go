@@ -45,22 +45,3 @@ func TestAQuotaHoldsAtExitsThatNeverServedTheAccount(t *testing.T) {
 		t.Errorf("with an exit down, the operator is told %+v, and of %v", uses, missed)
 	}
 }
-
-func TestWipedExitsLearnFromARelayWhichExitsHaveRun(t *testing.T) {
-	testkit.Slow(t)
-	t.Parallel()
-	r := newRig(t)
-	exits := r.startFleet(4)
-	dead, unstarted := exits[3].node.ID, r.add(fleet.RoleExit).ID
-	relay := r.startRelay(r.add(fleet.RoleRelay))
-	<-relay.heard
-	exits[3].kill()
-	exits = exits[:3]
-	r.restartEmpty(exits)
-	r.awaitAll(exits, "each knows that one exit has never run", func(e *exit) bool { return !usageFleet{e.Member}.MayHaveRun(unstarted) })
-	for _, e := range exits {
-		if !(usageFleet{e.Member}).MayHaveRun(dead) {
-			t.Errorf("exit %d takes the dead exit for one that has never run", e.node.ID)
-		}
-	}
-}

@@ -3,6 +3,8 @@ package operator
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,50 +20,37 @@ import (
 type Use struct {
 	sheet.Use
 	Sessions int
-	Shares   fleet.Shares // only from WholeUsage, like the next
-	Missed   bool         // some exit did not answer
-}
-
-// Usage returns the use of some accounts, or of all if none is given. The errors are
-// those of the exits that did not answer, by name. Others keep copies of what those have counted.
-func (o *Operator) Usage(ctx context.Context, ids ...fleet.AccountID) (uses map[fleet.AccountID]Use, missed map[string]error) {
-	return o.usage(ctx, usage.Query{Accounts: ids}, new([sheet.Shards]bool))
-}
-
-// fillingWait is how long exits that have just started may take to vouch for their counts, beside one that is down.
-const fillingWait = 10 * time.Second
-
-// WholeUsage returns the use of those of the accounts for which some exit vouches that it has all.
-func (o *Operator) WholeUsage(ctx context.Context, ids []fleet.AccountID) map[fleet.AccountID]Use {
-	for end := time.Now().Add(fillingWait); ; {
-		var vouched [sheet.Shards]bool
-		uses, missed := o.usage(ctx, usage.Query{Accounts: ids, Shares: true}, &vouched)
-		whole, all := map[fleet.AccountID]Use{}, true
-		for _, id := range ids {
-			if vouched[sheet.ShardOf(id)] {
-				use := uses[id]
-				use.Missed = len(missed) > 0
-				whole[id] = use
-			} else {
-				all = false
-			}
-		}
-		if all || time.Now().After(end) || !ctxtime.Sleep(ctx, handOverGap) {
-			return whole
-		}
-	}
+	// AtLeast says that there may be more, since some exit has not answered or is behind in handing its counts over.
+	AtLeast bool
 }
 
 // fewAccounts are asked for by id. For more, the exits' whole tables cost less.
 const fewAccounts = 10_000
 
-func (o *Operator) usage(ctx context.Context, asked usage.Query, vouched *[sheet.Shards]bool) (uses map[fleet.AccountID]Use, missed map[string]error) {
-	if len(asked.Accounts) > fewAccounts {
-		asked.Accounts = nil
+// Usage returns the use of some accounts, or of all that have any if none is given. The errors are
+// those of the exits that did not answer, by name. Others keep copies of what those have counted.
+func (o *Operator) Usage(ctx context.Context, ids ...fleet.AccountID) (uses map[fleet.AccountID]Use, missed map[string]error) {
+	return o.usage(ctx, ids, true)
+}
+
+// Glance is Usage without the sessions, and without the counts of the last seconds. No exit waits for another.
+func (o *Operator) Glance(ctx context.Context, ids ...fleet.AccountID) map[fleet.AccountID]Use {
+	uses, _ := o.usage(ctx, ids, false) // each use says whether an exit is missing
+	return uses
+}
+
+func (o *Operator) usage(ctx context.Context, ids []fleet.AccountID, publish bool) (uses map[fleet.AccountID]Use, missed map[string]error) {
+	var asked usage.Query
+	if len(ids) <= fewAccounts {
+		asked.Accounts = ids
 	}
+	var behind [sheet.Shards]bool
 	uses = map[fleet.AccountID]Use{}
 	var mu sync.Mutex
 	unpublished := o.askExits(func(_ int, c *directory.Client) error {
+		if !publish {
+			return nil
+		}
 		published, err := c.PublishUse(ctx, asked)
 		mu.Lock()
 		defer mu.Unlock()
@@ -81,17 +70,23 @@ func (o *Operator) usage(ctx context.Context, asked usage.Query, vouched *[sheet
 			}
 			mu.Lock()
 			for id, use := range report.All {
-				uses[id] = Use{Use: use.Max(uses[id].Use), Sessions: uses[id].Sessions, Shares: uses[id].Shares.Max(report.Shares[id])}
+				uses[id] = Use{Use: use.Max(uses[id].Use), Sessions: uses[id].Sessions}
 			}
-			for _, s := range report.Whole {
-				vouched[s%sheet.Shards] = true
+			for _, s := range report.Behind {
+				behind[s%sheet.Shards] = true
 			}
 			mu.Unlock()
 			q.From = report.Next
 		}
 		return unpublished[i]
 	})
-	return uses, o.byName(errs)
+	missed = o.byName(errs)
+	for _, id := range slices.AppendSeq(slices.Clone(ids), maps.Keys(uses)) {
+		use := uses[id]
+		use.AtLeast = len(missed) > 0 || behind[sheet.ShardOf(id)]
+		uses[id] = use
+	}
+	return uses, missed
 }
 
 // HandOverUse has the exits that answer give their keepers all the counts that those lack, so that any one

@@ -28,9 +28,9 @@ func WithToken(ctx context.Context, token string) context.Context {
 // Work is what a job runs on.
 type Work struct {
 	*authority.Registrar
-	Tx           *logdb.Tx
-	asked, split []fleet.AccountID
-	job          *job
+	Tx    *logdb.Tx
+	asked []fleet.AccountID
+	job   *job
 }
 
 // Ask has Do return an account's use, or fail.
@@ -38,15 +38,6 @@ func (w *Work) Ask(id fleet.AccountID) {
 	w.AskIfKnown(id)
 	w.job.needs = append(w.job.needs, id)
 }
-
-// Await is AskIfKnown, but gives keepers that have just started some seconds.
-func (w *Work) Await(id fleet.AccountID) {
-	w.AskIfKnown(id)
-	w.job.awaits = append(w.job.awaits, id)
-}
-
-// AskShares has Do return what each exit has counted of a use that is asked for.
-func (w *Work) AskShares(id fleet.AccountID) { w.split = append(w.split, id) }
 
 // AskIfKnown has Do return an account's use, if some keeper of it answers.
 func (w *Work) AskIfKnown(id fleet.AccountID) { w.asked = append(w.asked, id) }
@@ -60,7 +51,6 @@ type job struct {
 	run     func(*Work) error
 	ifRaced func(*Work) error
 	raced   bool
-	awaits  []fleet.AccountID
 	needs   []fleet.AccountID
 	sums    directory.Sums
 	err     error
@@ -170,7 +160,7 @@ func (s *Service) commit(ctx context.Context, st state, lease *lease, batch []*j
 				}
 			}
 		})
-		order.Writer, order.Ask, order.Split, order.Ends = lease.Writer, w.asked, w.split, lease.Tickets
+		order.Writer, order.Ask, order.Ends = lease.Writer, w.asked, lease.Tickets
 		lost = lease.checkKept(ctx)
 		return lost
 	})
@@ -198,9 +188,7 @@ func shareCells(tx *logdb.Tx, r *authority.Registrar) {
 func (s *Service) confirm(ctx context.Context, st state, order directory.Store, batch []*job) (directory.Sums, error) {
 	var needed []fleet.AccountID
 	for _, j := range batch {
-		if needed = append(needed, j.needs...); !st.hasNoKeeper() {
-			needed = append(needed, j.awaits...)
-		}
+		needed = append(needed, j.needs...)
 	}
 	sums, err := storeAtHalf(ctx, st.exits, order, needed)
 	if now, _ := s.current(); err == nil && (now.life != st.life || now.fault != nil) {

@@ -11,12 +11,13 @@ import (
 	"larchway.example/larchway/internal/base/ctxtime"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/directory"
-	"larchway.example/larchway/internal/fleet/usage/sheet"
 )
 
 const (
 	// keeperWait is how long a second keeper's figure is waited for, since the first may have been cut off from some counts.
 	keeperWait = 200 * time.Millisecond
+	// readWait is how long a read waits for all exits, so that its counts need not be lower bounds.
+	readWait = time.Second
 	// An exit gets up to maxMerged batches in one call. One that is maxQueued behind gets the rest from its peers.
 	maxMerged, maxQueued = 8, 64
 
@@ -25,7 +26,7 @@ const (
 
 var (
 	errFarBehind = errors.New("an exit is far behind")
-	errNoKeeper  = errors.New("no exit that has all of the account's use answers; start the exits that are down, or retire them")
+	errNoKeeper  = errors.New("no exit that keeps the account's use answers; start the exits that are down, or retire them")
 )
 
 // An exit is the way to one that is in service.
@@ -37,8 +38,7 @@ type exit struct {
 	calling atomic.Int64          // when the call under way began, in Unix nanoseconds, or zero
 	fault   atomic.Pointer[error] // of the last call
 
-	keepsNone atomic.Bool // it vouched for no account's use when it was last asked
-	checked   time.Time   // when that was; guarded by evening
+	checked time.Time // when check last called it; guarded by evening
 
 	evening atomic.Bool
 	evenIn  atomic.Value // the life of the database in which that last got all that the exit had
@@ -64,9 +64,10 @@ func (e *exit) note(err error) {
 	}
 }
 
-func (e *exit) prompt() bool {
+// prompt reports whether the exit is likely to answer within so long.
+func (e *exit) prompt(within time.Duration) bool {
 	began := e.calling.Load()
-	return e.fault.Load() == nil && (began == 0 || time.Since(time.Unix(0, began)) < keeperWait)
+	return e.fault.Load() == nil && (began == 0 || time.Since(time.Unix(0, began)) < within)
 }
 
 func (e *exit) deliverAll(ctx context.Context) {
@@ -75,7 +76,7 @@ func (e *exit) deliverAll(ctx context.Context) {
 		order := directory.Store{Writer: some[len(some)-1].Writer}
 		for _, d := range some {
 			order.Entries, order.Ask = append(order.Entries, d.Entries...), append(order.Ask, d.Ask...)
-			order.Ends, order.Split = append(order.Ends, d.Ends...), append(order.Split, d.Split...)
+			order.Ends = append(order.Ends, d.Ends...)
 		}
 		e.calling.Store(time.Now().UnixNano())
 		sums, err := e.Store(ctx, order)
@@ -96,19 +97,13 @@ func checkReach(exits []*exit) error {
 	return nil
 }
 
-// check finds out whether the exit can store, and whether it vouches for any use. It may answer other calls with a full disk.
+// check finds out whether the exit can store. It may answer other calls with a full disk.
 func (e *exit) check(ctx context.Context) error {
-	if e.fault.Load() == nil && !e.keepsNone.Load() && time.Since(e.checked) < checkEvery {
+	if e.fault.Load() == nil && time.Since(e.checked) < checkEvery {
 		return nil
 	}
-	var order directory.Store
-	for id := range fleet.AccountID(sheet.Shards) { // one of each shard
-		order.Ask = append(order.Ask, id)
-	}
-	sums, err := e.Store(ctx, order)
-	if e.checked = time.Now(); err == nil {
-		e.keepsNone.Store(len(sums) == 0)
-	}
+	_, err := e.Store(ctx, directory.Store{})
+	e.checked = time.Now()
 	return err
 }
 
@@ -126,11 +121,11 @@ func tooFew(exits []*exit, cause error) error {
 }
 
 // storeAtHalf gives an order to all exits, and returns once half of them have stored it and the accounts' keepers have answered.
-// One that has just started takes a few seconds to, and is waited for if its account is needed.
-// The sums leave out an account for which none answers.
+// If some use is needed, it also waits a little for the other exits, and longer for a keeper that is down.
+// The sums leave out an account for which none answers. They are Behind unless every exit has answered.
 func storeAtHalf(ctx context.Context, exits []*exit, order directory.Store, needed []fleet.AccountID) (directory.Sums, error) {
 	for end := time.Now().Add(storeLimit); ; order.Entries, order.Ends = nil, nil {
-		sums, err := storeOnce(ctx, exits, order)
+		sums, err := storeOnce(ctx, exits, order, len(needed) > 0)
 		if !errors.Is(err, errNoKeeper) {
 			return sums, err
 		} else if !lacksAny(sums, needed) || time.Now().After(end) || !ctxtime.Sleep(ctx, keeperWait) {
@@ -156,14 +151,19 @@ func send(exits []*exit, order directory.Store) *delivery {
 	return d
 }
 
-func storeOnce(ctx context.Context, exits []*exit, order directory.Store) (directory.Sums, error) {
+func storeOnce(ctx context.Context, exits []*exit, order directory.Store, isRead bool) (directory.Sums, error) {
 	d := send(exits, order)
 	sums, answers, awaited := directory.Sums{}, map[fleet.AccountID]int{}, slices.Clone(exits)
 	answered := func(times int) bool {
 		return !slices.ContainsFunc(order.Ask, func(id fleet.AccountID) bool { return answers[id] < times })
 	}
+	wait := keeperWait
+	if isRead {
+		wait = readWait
+	}
+	isPrompt := func(e *exit) bool { return e.prompt(wait) }
 	limit := time.After(storeLimit)
-	for stored, patience := 0, time.After(keeperWait); ; {
+	for stored, patience := 0, time.After(wait); ; {
 		select {
 		case <-ctx.Done():
 			return nil, ctx.Err()
@@ -182,12 +182,26 @@ func storeOnce(ctx context.Context, exits []*exit, order directory.Store) (direc
 				sums[id], answers[id] = sums[id].Max(sum), answers[id]+1
 			}
 		}
-		if 2*stored >= len(exits) && answered(1) && (answered(2) || patience == nil || !slices.ContainsFunc(awaited, (*exit).prompt)) {
-			return sums, nil
-		} else if failing, _ := faults(awaited); failing == len(awaited) && 2*stored >= len(exits) {
-			return sums, errNoKeeper
+		if 2*stored < len(exits) {
+			continue
+		}
+		waitsOn := patience != nil && slices.ContainsFunc(awaited, isPrompt) && (isRead || !answered(2))
+		failing, _ := faults(awaited)
+		if answered(1) && !waitsOn {
+			return bounded(sums, stored < len(exits)), nil
+		} else if failing == len(awaited) {
+			return bounded(sums, stored < len(exits)), errNoKeeper
 		}
 	}
+}
+
+// bounded marks all sums as lower bounds if some exit is missing, since that may hold counts that no other has.
+func bounded(sums directory.Sums, missing bool) directory.Sums {
+	for id, sum := range sums {
+		sum.Behind = sum.Behind || missing
+		sums[id] = sum
+	}
+	return sums
 }
 
 // storeLimit allows for one call that fails slowly, and the next.

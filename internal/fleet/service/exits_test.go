@@ -8,6 +8,7 @@ import (
 
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/directory"
+	"larchway.example/larchway/internal/fleet/usage"
 )
 
 func TestAnAccountWithNoKeeperFailsOnlyTheJobsThatNeedIt(t *testing.T) {
@@ -32,4 +33,29 @@ func TestAnAccountWithNoKeeperFailsOnlyTheJobsThatNeedIt(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAReadIsALowerBoundUnlessEveryExitAnswers(t *testing.T) {
+	for delay, want := range map[time.Duration]usage.Holding{
+		readWait / 2: {Sum: usage.Sum{Total: 9}},
+		readWait * 2: {Sum: usage.Sum{Total: 5}, Behind: true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			answering := func(after time.Duration, total uint64) *exit {
+				e := &exit{queue: make(chan *delivery, 1)}
+				go func() {
+					d := <-e.queue
+					time.Sleep(after)
+					d.receipts <- receipt{from: e, sums: directory.Sums{1: {Sum: usage.Sum{Total: total}}}}
+				}()
+				return e
+			}
+			ids := []fleet.AccountID{1}
+			sums, err := storeAtHalf(t.Context(), []*exit{answering(0, 5), answering(0, 5), answering(delay, 9)}, directory.Store{Ask: ids}, ids)
+			if err != nil || sums[1] != want {
+				t.Errorf("with an exit that takes %v: %+v, %v", delay, sums[1], err)
+			}
+			time.Sleep(delay)
+		})
+	}
 }

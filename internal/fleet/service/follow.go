@@ -29,16 +29,11 @@ func (s *Service) follow(ctx context.Context) {
 	for round := 0; round == 0 || ctxtime.Sleep(ctx, roundEvery); round++ {
 		st, _ := s.current()
 		st.fault = s.round(ctx, &st, round)
-		if slices.ContainsFunc(st.exits, func(e *exit) bool { return e.fault.Load() == nil && !e.keepsNone.Load() }) {
-			st.unkept = time.Time{}
-		} else if st.unkept.IsZero() {
-			st.unkept = time.Now()
-		}
 		s.mu.Lock()
 		close(s.changed)
 		s.state, s.changed = st, make(chan struct{})
 		s.mu.Unlock()
-		fault := s.Health()
+		fault := s.Fault()
 		if fault == nil && !serving {
 			s.log.Info("serving")
 		} else if fault != nil && ctx.Err() == nil && (serving || time.Now().After(remindAt)) {

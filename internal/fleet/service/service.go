@@ -58,11 +58,8 @@ type state struct {
 	records []*fleet.Record // of the nodes
 	roster  *fleet.Roster
 	exits   []*exit
-	unkept  time.Time         // since when no exit has vouched for any use, or zero
 	admins  map[string]string // names, by the hash of the token
 }
-
-func (st state) hasNoKeeper() bool { return !st.unkept.IsZero() && time.Since(st.unkept) > storeLimit }
 
 // New returns a service that does nothing until Run. The log of the mandate's Registrar must have a Pool.
 func New(m *authority.Mandate, log *slog.Logger) (*Service, error) {
@@ -113,22 +110,6 @@ func (s *Service) Fault() error {
 		return unavailable(errors.New("its database takes no changes, as when its disk is full"))
 	}
 	return checkReach(st.exits)
-}
-
-// Health is Fault, but also fails if no account's use can be read, for longer than a request would wait.
-func (s *Service) Health() error {
-	st, _ := s.current()
-	if err := s.Fault(); err != nil || !st.hasNoKeeper() {
-		return err
-	}
-	return unavailable(errNoKeeper)
-}
-
-// MissesAnExit reports whether the last call to any exit has failed.
-func (s *Service) MissesAnExit() bool {
-	st, _ := s.current()
-	failing, _ := faults(st.exits)
-	return failing > 0
 }
 
 // readyWait is how long a request waits for a service that is catching up.

@@ -174,12 +174,12 @@ func TestADeviceKeepsItsPlaceWhileItChangesExits(t *testing.T) {
 }
 
 func TestADeviceKeepsItsPlaceThoughItIsSlowToChangeExits(t *testing.T) {
-	testkit.KnownIssue(t, `had been refused took it`, "a device beyond an account's limit can be served while another is offline, or slow to change exits")
+	testkit.KnownIssue(t, `had been refused took it after 1\.7\d*s`, "a device beyond an account's limit can be served while another is offline, or slow to change exits")
 	expectAPlaceKeptFor(t, 3*time.Second, true)
 }
 
 func TestADeviceKeepsItsPlaceFromAClientOfAnEarlierRelease(t *testing.T) {
-	testkit.KnownIssue(t, `had been refused took it`, "a client of an earlier release does not say that it was refused, and can take the place of a device that is changing exits")
+	testkit.KnownIssue(t, `had been refused took it after 0s`, "a client of an earlier release does not say that it was refused, and can take the place of a device that is changing exits")
 	expectAPlaceKeptFor(t, time.Second, false)
 }
 
@@ -196,7 +196,7 @@ func expectAPlaceKeptFor(t *testing.T, move time.Duration, saysRefused bool) {
 	m, now := meterWithAPlaceJustLeft(), int64(9000)
 	for ; now < 9000+move.Milliseconds(); now += 10 {
 		if lost, settled := m.Apply(ada.ID, Seat{ID: 4, Since: now, WasRefused: saysRefused}, 1); settled && !lost {
-			t.Error("a device that had been refused took it")
+			t.Errorf("a device that had been refused took it after %v", time.Duration(now-9000)*time.Millisecond)
 			return
 		}
 	}

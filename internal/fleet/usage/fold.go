@@ -152,6 +152,9 @@ func (k *Keeper) fold(ctx context.Context, s sheet.Shard, clutter int) error {
 		if today.corrected && e.Hour >= today.period.To {
 			entries[i].Hour = today.hour
 		}
+		if e.Reset != 0 && e.Reset < k.fleet.ResetOf(e.Account) { // so that a sheet does not grow with each reset
+			entries[i].Reset = 0
+		}
 	}
 	entries = slices.DeleteFunc(sheet.Age(entries, today.past), func(e sheet.Entry) bool { return k.fleet.Revoked(e.Account) })
 

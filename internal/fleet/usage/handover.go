@@ -74,8 +74,8 @@ type Counts map[fleet.AccountID]uint64
 func (m *Meter) TakePending() (counts Counts) {
 	shards, _ := m.waiting()
 	for _, s := range shards {
-		for id, bytes := range m.take(s) {
-			put((*map[fleet.AccountID]uint64)(&counts), id, bytes)
+		for id, sum := range m.take(s) {
+			put((*map[fleet.AccountID]uint64)(&counts), id, sum.Total)
 		}
 	}
 	return counts

@@ -5,7 +5,6 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"larchway.example/larchway/internal/fleet"
@@ -25,10 +24,6 @@ type holding struct {
 	period sheet.Period // that the sums are for
 
 	sums sums
-	// filled is as vouches last found, and wasFilled may be from an earlier run.
-	filled, wasFilled atomic.Bool
-	// lapsed says that the shard was kept before an absence, or filled before a change of keepers, and has not been filled since.
-	lapsed atomic.Bool
 }
 
 // A source is the sheets that are settled against each other.
@@ -49,64 +44,64 @@ type held struct {
 	fresh bool
 }
 
-// A Sum is an account's bytes in the present period, and in all.
-type Sum struct {
-	Period uint64     `json:"period"`
-	Total  uint64     `json:"total"`
-	Last   sheet.Hour `json:"last,omitempty"` // of its last use
-}
+// A Sum is what sheets add up to for one account.
+type Sum = sheet.Use
 
-func (s Sum) plus(o Sum) Sum { return Sum{s.Period + o.Period, s.Total + o.Total, max(s.Last, o.Last)} }
-
-// Max combines two views of the same use, each of which may lack some.
-func (s Sum) Max(o Sum) Sum {
-	return Sum{max(s.Period, o.Period), max(s.Total, o.Total), max(s.Last, o.Last)}
-}
-
-// Charged is as a sheet.Use's.
-func (s Sum) Charged(a fleet.Account, month sheet.Hour) uint64 {
-	return sheet.Use{Period: s.Period, Total: s.Total}.Charged(a, month)
-}
-
-// SumOf returns an account's bytes in the sheets that this exit holds, and whether it vouches that there are no more.
-func (k *Keeper) SumOf(id fleet.AccountID) (_ Sum, whole bool) {
-	s := sheet.ShardOf(id)
-	sum, current := k.holdings[s].sums.get(id, k.today.Load().period)
-	return sum, current && k.vouches(s)
-}
-
-// sums has each account's Sum, over all the sheets of a holding.
+// sums has each account's bytes, over all the sheets of a holding.
 type sums struct {
 	mu     sync.Mutex
 	period sheet.Period
-	bytes  map[fleet.AccountID]Sum
+	bytes  tallies
 }
 
-// get knows only the total until the sums have been worked out for the period.
-func (s *sums) get(id fleet.AccountID, period sheet.Period) (_ Sum, current bool) {
+// tallies has all of an account's bytes under the reset zero, and again those that have a label under that.
+type tallies map[tallyKey]tally
+
+type tallyKey struct {
+	account fleet.AccountID
+	reset   uint32
+}
+
+// A tally wraps around if it is a negative difference.
+type tally struct {
+	period, total uint64
+	last          sheet.Hour
+}
+
+func (t tally) plus(o tally) tally {
+	return tally{t.period + o.period, t.total + o.total, max(t.last, o.last)}
+}
+
+// get leaves the month's bytes out until the sums have been worked out for the period.
+func (s *sums) get(id fleet.AccountID, reset uint32, period sheet.Period) (sum Sum, current bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.period != period {
-		return Sum{Total: s.bytes[id].Total}, false
+	all := s.bytes[tallyKey{account: id}]
+	sum = Sum{Total: all.total, Last: all.last}
+	if reset != 0 {
+		sum.Since = sheet.Since{Reset: reset, Bytes: s.bytes[tallyKey{id, reset}].total}
 	}
-	return s.bytes[id], true
+	if s.period == period {
+		sum.Period = all.period
+	}
+	return sum, s.period == period
 }
 
-// apply adds differences, which wrap around if they are negative.
-func (s *sums) apply(differences map[fleet.AccountID]Sum) {
+func (s *sums) apply(differences tallies) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for id, d := range differences {
-		sum := s.bytes[id].plus(d)
-		if sum.Total == 0 && d.Last == sheet.Undated { // its sheets have gone
-			delete(s.bytes, id)
-		} else {
-			put(&s.bytes, id, sum)
+	if s.bytes == nil {
+		s.bytes = tallies{}
+	}
+	for key, d := range differences {
+		s.bytes[key] = s.bytes[key].plus(d)
+		if s.bytes[key].total == 0 && d.last == sheet.Undated { // its sheets have gone
+			delete(s.bytes, key)
 		}
 	}
 }
 
-func (s *sums) replace(period sheet.Period, bytes map[fleet.AccountID]Sum) {
+func (s *sums) replace(period sheet.Period, bytes tallies) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.period, s.bytes = period, bytes
@@ -123,17 +118,19 @@ func (k *Keeper) reader(h *holding, arriving map[sheet.ID]*sheet.Sheet) func(*sh
 	}
 }
 
-// tally adds sign times a set's use to bytes.
-func tally(bytes map[fleet.AccountID]Sum, sign int, set sheet.Set, period sheet.Period, read func(*sheet.Head) (*sheet.Sheet, error)) error {
+// add adds sign times a set's use.
+func (t tallies) add(sign int, set sheet.Set, period sheet.Period, read func(*sheet.Head) (*sheet.Sheet, error)) error {
 	return set.Sum(read, func(e sheet.Entry) {
-		more := Sum{Total: uint64(sign) * e.Bytes}
-		if period.Has(e.Hour) {
-			more.Period = more.Total
-		}
+		use := e.Use(period)
+		more := tally{period: uint64(sign) * use.Period, total: uint64(sign) * use.Total}
 		if sign > 0 {
-			more.Last = e.Hour
+			more.last = e.Hour
 		}
-		bytes[e.Account] = bytes[e.Account].plus(more)
+		all, labelled := tallyKey{account: e.Account}, tallyKey{e.Account, e.Reset}
+		t[all] = t[all].plus(more)
+		if labelled != all {
+			t[labelled] = t[labelled].plus(more)
+		}
 	})
 }
 
@@ -145,9 +142,9 @@ func (k *Keeper) recount(s sheet.Shard, period sheet.Period) (err error) {
 	if h.period == period {
 		return nil
 	}
-	bytes := map[fleet.AccountID]Sum{}
+	bytes := tallies{}
 	for _, set := range h.sets {
-		err = errors.Join(err, tally(bytes, 1, set, period, k.reader(h, nil)))
+		err = errors.Join(err, bytes.add(1, set, period, k.reader(h, nil)))
 	}
 	h.period = period
 	h.sums.replace(period, bytes)
@@ -221,8 +218,8 @@ func (k *Keeper) changeLocked(h *holding, from source, after sheet.Set) {
 	if len(before.Overlapping)+len(after.Overlapping) == 0 {
 		less, more = sheet.Set{Apart: gone}, sheet.Set{Apart: without(after.Apart, before.Apart)}
 	}
-	differences, read := map[fleet.AccountID]Sum{}, k.reader(h, nil)
-	if err := errors.Join(tally(differences, -1, less, h.period, read), tally(differences, 1, more, h.period, read)); err != nil {
+	differences, read := tallies{}, k.reader(h, nil)
+	if err := errors.Join(differences.add(-1, less, h.period, read), differences.add(1, more, h.period, read)); err != nil {
 		h.period = sheet.Period{} // the next tick counts all that can be read
 		k.stale.Store(true)
 	} else {

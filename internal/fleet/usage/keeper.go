@@ -6,6 +6,8 @@
 // Keepers pass sheets to each other, add them up (holdings.go), and tell the sum to any exit that serves the account.
 // When an exit's sheets in a shard grow many, it fetches them and signs one in their place (fold.go).
 //
+// Bytes carry the label of their account's last reset, so a reset needs no total. A read may be a lower bound (bounds.go).
+//
 // No session waits for any of this. journal/signed-counts.md has the reasons and the designs that lost.
 package usage
 
@@ -38,7 +40,8 @@ const (
 	// closeWait is how long an exit that stops goes on handing over.
 	closeWait = time.Second
 
-	clockNote = "clock" // the calendar's hour (4), and that of its last jump (4)
+	clockNote  = "clock"  // the calendar's hour (4), and that of its last jump (4)
+	filledNote = "filled" // an earlier release's, which means nothing now
 )
 
 // Fleet is the operator's records, and the way to the other exits. It is called from many goroutines.
@@ -48,12 +51,8 @@ type Fleet interface {
 	// Seized returns the retired exits whose counts are void.
 	Seized() []fleet.NodeID
 	Revoked(fleet.AccountID) bool
-	// Ready reports whether this exit has caught up with the records.
-	Ready() bool
-	// MayHaveRun is false of an exit that is known never to have started.
-	MayHaveRun(fleet.NodeID) bool
-	// CutOff reports whether this exit hears so little of the fleet that the rest may be serving without it.
-	CutOff() bool
+	// ResetOf returns the label of an account's last reset, or zero.
+	ResetOf(fleet.AccountID) uint32
 	// Call has another exit's Keeper Serve a request.
 	Call(ctx context.Context, exit fleet.NodeID, r *Request) (*Reply, error)
 }
@@ -77,25 +76,22 @@ type Keeper struct {
 	fleet   Fleet
 	started time.Time
 
-	store     store
-	keys      keyring
-	holdings  [sheet.Shards]holding
-	stale     atomic.Bool // some holding's sums are not for the present period
-	view      atomic.Pointer[view]
-	today     atomic.Pointer[today]
-	terms     atomic.Uint32
-	ownDoubts atomic.Pointer[Doubts] // at the last tick
-	folds     foldQueue
+	store    store
+	keys     keyring
+	holdings [sheet.Shards]holding
+	stale    atomic.Bool // some holding's sums are not for the present period
+	view     atomic.Pointer[view]
+	today    atomic.Pointer[today]
+	terms    atomic.Uint32
+	folds    foldQueue
 	// answers is read-locked while a keeper's answers are taken in, and locked to forget them.
 	answers   sync.RWMutex
 	forgotten int
 	// leastRun is beyond every run of this exit that is known to be covered.
 	leastRun atomic.Uint64
-	migrated atomic.Bool  // earlier releases' files are dealt with
-	ranAt    atomic.Int64 // Unix milliseconds at the last tick at which it was not cut off, of this process or the one before
+	migrated atomic.Bool // earlier releases' files are dealt with
 
-	ticking  sync.Mutex // guards these four
-	filled   [2]shardBits
+	ticking  sync.Mutex // guards these three
 	calendar calendar
 	ticked   time.Time
 	turn     sheet.Shard
@@ -139,12 +135,12 @@ func Open(config Config) (*Keeper, error) {
 	}
 	k.calendar = newCalendar(now.Round(0), last, jumped)
 	k.keys.add(id.Leaf())
-	k.ownDoubts.Store(k.doubts())
-	k.follow(false)
+	k.follow()
 	k.followCalendar()
 	k.inherit(earlier)
-	k.held = func(id fleet.AccountID) Sum {
-		sum, _ := k.holdings[sheet.ShardOf(id)].sums.get(id, k.today.Load().period)
+	k.resetOf = k.fleet.ResetOf
+	k.held = func(id fleet.AccountID, reset uint32) Sum {
+		sum, _ := k.holdings[sheet.ShardOf(id)].sums.get(id, reset, k.today.Load().period)
 		return sum
 	}
 	k.ask = func(id fleet.AccountID) {
@@ -179,10 +175,9 @@ func runAfter(run uint64) uint64 { return run + 1 + rand.Uint64N(1<<runNoise) }
 
 func (k *Keeper) load() (last, jumped sheet.Hour, err error) {
 	var loaded []*held
-	k.loadRanAt()
 	skipped, err := k.store.load(func(name string, value []byte) {
 		if name == filledNote {
-			k.loadFilled(value)
+			return
 		} else if name != clockNote {
 			k.keys.load(value)
 		} else if len(value) == 8 {
@@ -257,11 +252,7 @@ func (k *Keeper) Run(ctx context.Context) {
 func (k *Keeper) advance() {
 	k.ticking.Lock()
 	defer k.ticking.Unlock()
-	if !k.fleet.CutOff() {
-		k.notePresent(k.config.Now())
-	}
-	k.noteFilled() // first, so that a shard which stays here stays filled if the fleet has changed
-	k.follow(false)
+	k.follow()
 	k.followCalendar()
 }
 
@@ -344,8 +335,12 @@ func (k *Keeper) sign(shards []sheet.Shard) {
 			k.run, k.numbers = runAfter(least), [sheet.Shards]uint32{}
 		}
 		var entries []sheet.Entry
-		for id, bytes := range k.take(s) {
-			entries = append(entries, sheet.Entry{Account: id, Bytes: bytes, Hour: k.today.Load().hour})
+		hour := k.today.Load().hour
+		for id, sum := range k.take(s) {
+			entries = append(entries, sheet.Entry{Account: id, Bytes: sum.Since.Bytes, Hour: hour, Reset: sum.Since.Reset})
+			if sum.Total > sum.Since.Bytes {
+				entries = append(entries, sheet.Entry{Account: id, Bytes: sum.Total - sum.Since.Bytes, Hour: hour})
+			}
 		}
 		if len(entries) > 0 {
 			head := sheet.Head{Shard: s, Origin: k.self, Cover: sheet.Only(sheet.Point{Run: k.run, Number: k.numbers[s]})}
@@ -367,7 +362,7 @@ func (k *Keeper) countAgain(lost *sheet.Sheet, others []*sheet.Head) {
 	}
 	k.forgetAnswers() // since what was known included these bytes
 	for e := range lost.Entries {
-		k.Count(e.Account, e.Bytes, 0)
+		k.count(e.Account, sumOf(e.Bytes, e.Reset), 0)
 	}
 }
 
@@ -390,8 +385,7 @@ func (k *Keeper) changed(s sheet.Shard, from source, set sheet.Set) {
 
 func (k *Keeper) flush() {
 	sound := k.Fault() == nil
-	if ranAt := k.ranAt.Load(); k.store.flush() {
-		k.saveRanAt(ranAt)
+	if k.store.flush() {
 		k.migrated.Store(k.migrated.Load() || retireEarlier(k.config) == nil)
 	}
 	if err := k.Fault(); err != nil && sound {

@@ -157,7 +157,7 @@ func TestASeizedExitsWordIsDroppedAndNoOthers(t *testing.T) {
 }
 
 func TestAnExitCannotChargeAnAccountThatNeverUsedIt(t *testing.T) {
-	testkit.KnownIssue(t, `after a lie`, "until it is retired, a seized exit can use up any account's quota")
+	testkit.KnownIssue(t, `after a lie: exit 1 knows of 1000000 bytes`, "until it is retired, a seized exit can use up any account's quota")
 	withFleet(t, 2, func(r *rig) {
 		r.exit(1).Count(ada.ID, ada.Quota(), 0) // with nothing from ada's client
 		r.expect(0, "after a lie")

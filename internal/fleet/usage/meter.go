@@ -18,11 +18,13 @@ const watchTicks, spentTicks = 60, 3600
 // of the accounts that have a quota. It never waits for a disk or a peer.
 // The zero value counts by itself, and it is safe for concurrent use.
 type Meter struct {
-	// A Keeper sets these five. They are called with mu held.
-	held    func(fleet.AccountID) Sum           // the bytes in the sheets that this exit holds
-	ask     func(fleet.AccountID)               // has the account's keepers asked soon
-	askExit func(fleet.NodeID, fleet.AccountID) // has that exit asked soon
-	keeps   func(fleet.AccountID) bool          // whether this exit hears of the account's seats without asking
+	resetOf func(fleet.AccountID) uint32 // as the Fleet's; a Keeper sets it
+
+	// A Keeper sets these five too. They are called with mu held.
+	held    func(id fleet.AccountID, reset uint32) Sum // the bytes in the sheets that this exit holds
+	ask     func(fleet.AccountID)                      // has the account's keepers asked soon
+	askExit func(fleet.NodeID, fleet.AccountID)        // has that exit asked soon
+	keeps   func(fleet.AccountID) bool                 // whether this exit hears of the account's seats without asking
 	// quorum reports whether some exits and this one include so many of the account's keepers that any two such sets share one.
 	quorum func(fleet.AccountID, []fleet.NodeID) bool
 
@@ -30,7 +32,7 @@ type Meter struct {
 
 	mu       sync.Mutex
 	seats    byShard[map[uint64]knownSeat]
-	pending  byShard[uint64]
+	pending  byShard[Sum]
 	pressing map[sheet.Shard]bool // some account there has much of what it has left pending
 	watches  byShard[*watch]
 	sessions map[fleet.AccountID]int
@@ -48,14 +50,14 @@ type watch struct {
 }
 
 // charged returns what counts against an account's quota, if so many bytes are pending.
-func (m *Meter) charged(w *watch, pending uint64) uint64 {
+func (m *Meter) charged(w *watch, pending Sum) uint64 {
 	if w.fromHead {
-		return w.known.Period + pending
+		return w.known.Period + pending.Total
 	}
-	return w.known.plus(Sum{Period: pending, Total: pending}).Charged(w.terms, sheet.Hour(m.month.Load()))
+	return w.known.Plus(pending).Charged(w.terms, sheet.Hour(m.month.Load()))
 }
 
-func (m *Meter) spent(w *watch, pending uint64) bool {
+func (m *Meter) spent(w *watch, pending Sum) bool {
 	return w != nil && w.terms.QuotaMB > 0 && m.charged(w, pending) >= w.terms.Quota()
 }
 
@@ -79,11 +81,29 @@ func (m *Meter) Count(id fleet.AccountID, bytes uint64, sessions int) {
 	if bytes == 0 && sessions == 0 {
 		return
 	}
+	var reset uint32
+	if m.resetOf != nil {
+		reset = m.resetOf(id)
+	}
+	m.count(id, sumOf(bytes, reset), sessions)
+}
+
+// sumOf returns bytes of this month that were counted under a reset, or under none.
+func sumOf(bytes uint64, reset uint32) Sum {
+	sum := Sum{Period: bytes, Total: bytes}
+	if reset != 0 {
+		sum.Since = sheet.Since{Reset: reset, Bytes: bytes}
+	}
+	return sum
+}
+
+func (m *Meter) count(id fleet.AccountID, more Sum, sessions int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	pending := m.pending.get(id) + bytes
+	pending := m.pending.get(id).Plus(more)
 	m.pending.set(id, pending) // even none, for the hour of its last use
-	if bytes > 0 && m.spent(m.watches.get(id), 4*pending) {
+	twice := pending.Plus(pending)
+	if more.Total > 0 && m.spent(m.watches.get(id), twice.Plus(twice)) {
 		put(&m.pressing, sheet.ShardOf(id), true)
 	}
 	if sessions != 0 {
@@ -113,13 +133,15 @@ func (m *Meter) Used(a fleet.Account) uint64 {
 		w = new(watch)
 		m.watches.set(a.ID, w)
 	}
-	w.terms, w.lastTick, w.known = a, m.ticks, m.knownLocked(a.ID, w)
+	w.terms, w.lastTick = a, m.ticks
+	w.known.Since = w.known.Since.Under(a.Reset.Label())
+	w.known = m.knownLocked(a.ID, w)
 	return m.charged(w, m.pending.get(a.ID))
 }
 
 func (m *Meter) knownLocked(id fleet.AccountID, w *watch) Sum {
 	if m.held != nil {
-		return w.known.Max(m.held(id))
+		return w.known.Max(m.held(id, w.terms.Reset.Label()))
 	}
 	return w.known
 }
@@ -150,6 +172,7 @@ func (m *Meter) hear(id fleet.AccountID, sum Sum) {
 	w, pending, tell := m.watches.get(id), m.pending.get(id), m.onNews
 	before := m.spent(w, pending)
 	if w != nil {
+		sum.Since = sum.Since.Under(w.terms.Reset.Label()) // the keeper may know of another reset
 		w.known = w.known.Max(sum)
 	}
 	spent := !before && m.spent(w, pending)
@@ -160,15 +183,15 @@ func (m *Meter) hear(id fleet.AccountID, sum Sum) {
 }
 
 // take returns a shard's pending bytes, which the caller must see counted.
-func (m *Meter) take(s sheet.Shard) map[fleet.AccountID]uint64 {
+func (m *Meter) take(s sheet.Shard) map[fleet.AccountID]Sum {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	taken := m.pending[s]
 	delete(m.pending, s)
 	delete(m.pressing, s)
-	for id, bytes := range taken {
+	for id, sum := range taken {
 		if w := m.watches[s][id]; w != nil {
-			w.known = m.knownLocked(id, w).plus(Sum{Period: bytes, Total: bytes})
+			w.known = m.knownLocked(id, w).Plus(sum)
 		}
 	}
 	return taken
@@ -202,7 +225,7 @@ func (m *Meter) tick() (watching bool) {
 	for s := sheet.Shard(m.ticks % rounds); s < sheet.Shards; s += rounds {
 		m.expireSeatsLocked(s)
 		maps.DeleteFunc(m.watches[s], func(_ fleet.AccountID, w *watch) bool {
-			return !m.activeLocked(w) && (!m.spent(w, 0) || m.ticks-w.lastTick > spentTicks)
+			return !m.activeLocked(w) && (!m.spent(w, Sum{}) || m.ticks-w.lastTick > spentTicks)
 		})
 		if len(m.watches[s]) == 0 {
 			delete(m.watches, s)

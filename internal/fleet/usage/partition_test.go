@@ -29,6 +29,6 @@ func expectLimitsAtBoth(t *testing.T, cut bool) {
 func TestAnAccountsLimitsHoldAtASecondExit(t *testing.T) { expectLimitsAtBoth(t, false) }
 
 func TestAnAccountsLimitsHoldAtAnExitThatIsCutOff(t *testing.T) {
-	testkit.KnownIssue(t, `devices were admitted|the use that the second exit knows of`, "an exit that is cut off from the others serves an account beyond its quota and its limit on devices")
+	testkit.KnownIssue(t, `\b2 devices were admitted|the use that the second exit knows of\D+0\D`, "an exit that is cut off from the others serves an account beyond its quota and its limit on devices")
 	expectLimitsAtBoth(t, true)
 }

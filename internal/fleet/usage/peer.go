@@ -58,15 +58,12 @@ type peer struct {
 	id   fleet.NodeID
 	wake chan struct{}
 	// term changes when the peer may have lost sheets, which voids the marks of earlier terms.
-	term      atomic.Uint32
-	termBegan atomic.Int64           // by the keeper's uptime
-	epoch     atomic.Uint64          // the peer's
-	greeted   atomic.Uint64          // the epoch of this exit that it has heard
-	filled    atomic.Uint64          // the epoch of this exit in which it last said that it had given all
-	doubts    atomic.Pointer[Doubts] // that it had then
-	gave      atomic.Pointer[pass]   // the last in which it lacked nothing
-	dirty     atomic.Bool            // a pass is needed
-	failing   atomic.Int64           // the keeper's uptime at the first of the calls that have failed, or zero
+	term     atomic.Uint32
+	troubled atomic.Int64  // the keeper's uptime when the term began, or a call last failed
+	epoch    atomic.Uint64 // the peer's
+	greeted  atomic.Uint64 // the epoch of this exit that it has heard
+	dirty    atomic.Bool   // a pass is needed
+	failing  atomic.Int64  // the keeper's uptime at the first of the calls that have failed, or zero
 
 	mu       sync.Mutex
 	asks     []fleet.AccountID
@@ -76,7 +73,6 @@ type peer struct {
 	// turn is held during a call, so that one connection is enough. It guards the rest.
 	turn              chan struct{}
 	cursor            sheet.Shard // where the pass under way goes on, or zero
-	pass              pass
 	nextPass, nextAsk time.Duration
 	nextClock         time.Duration
 }
@@ -88,7 +84,7 @@ func newPeer(k *Keeper, id fleet.NodeID) *peer {
 }
 
 func (p *peer) startOver() {
-	p.termBegan.Store(int64(p.k.uptime()))
+	p.troubled.Store(int64(p.k.uptime()))
 	p.term.Store(p.k.terms.Add(1))
 	p.dirty.Store(true)
 }
@@ -129,7 +125,7 @@ func (p *peer) wakeUp() {
 
 // nudge comes at each tick.
 func (p *peer) nudge(watching bool) {
-	if v := p.k.view.Load(); watching || p.dirty.Load() || p.failing.Load() != 0 || p.greeted.Load() != v.epoch || p.owes(v) || p.k.today.Load().disputed {
+	if v := p.k.view.Load(); watching || p.dirty.Load() || p.failing.Load() != 0 || p.greeted.Load() != v.epoch || p.k.today.Load().disputed {
 		p.wakeUp()
 	}
 }
@@ -195,12 +191,7 @@ func (p *peer) exchange(ctx context.Context, hurried bool) (more, lacks bool, er
 	if !failing || hurried { // or else an empty call finds out cheaply whether it is back
 		if p.cursor > 0 || (hurried || now >= p.nextPass) && p.dirty.Swap(false) {
 			p.nextPass = now + v.pace()
-			if p.cursor == 0 {
-				p.pass = pass{term: term, epoch: v.epoch}
-			}
-			if about = p.fill(r, v, hurried); len(about) == 0 {
-				p.endPage(false)
-			}
+			about = p.fill(r, v, hurried)
 		}
 		r.Ask, r.Seats = p.questions(v, now), Seats{}
 		for _, id := range r.Ask {
@@ -208,7 +199,7 @@ func (p *peer) exchange(ctx context.Context, hurried bool) (more, lacks bool, er
 		}
 	}
 	wantsClock := k.today.Load().disputed && (hurried || now >= p.nextClock)
-	if len(about)+len(r.Ask) == 0 && !failing && !wantsClock && p.greeted.Load() == v.epoch && !p.owes(v) {
+	if len(about)+len(r.Ask) == 0 && !failing && !wantsClock && p.greeted.Load() == v.epoch {
 		return false, false, nil
 	}
 	k.answers.RLock()
@@ -219,14 +210,11 @@ func (p *peer) exchange(ctx context.Context, hurried bool) (more, lacks bool, er
 		err = errBadReply
 	}
 	if err != nil {
-		p.pass.short = true
 		p.dirty.Store(true)
 		return false, false, err
 	}
 	p.nextClock = now + clockGap
-	if lacks = p.noteFates(v, term, about, reply.Fates); len(about) > 0 {
-		p.endPage(lacks)
-	}
+	lacks = p.noteFates(v, term, about, reply.Fates)
 	for _, one := range about[:len(r.Sheets)] { // so that a peer can cause no more folds than there are sheets
 		k.folds.add(one.Shard, reply.Clutter[one.Shard])
 	}
@@ -238,21 +226,19 @@ func (p *peer) exchange(ctx context.Context, hurried bool) (more, lacks bool, er
 
 // call needs the turn.
 func (p *peer) call(ctx context.Context, v *view, r *Request) (*Reply, error) {
-	r.Epoch, r.Waits = v.epoch, p.owes(v)
+	r.Epoch = v.epoch
 	began := p.k.uptime()
 	reply, err := p.k.fleet.Call(ctx, p.id, r)
 	if err != nil {
 		if !errors.Is(ctx.Err(), context.Canceled) {
 			p.failing.CompareAndSwap(0, int64(max(began, 1)))
+			p.troubled.Store(int64(p.k.uptime()))
 		}
 		return nil, err
 	}
 	p.failing.Store(0)
 	p.greeted.Store(v.epoch)
-	if p.heardFrom(reply.Epoch); reply.GivenAll == v.fleetDigest() && r.Waits {
-		p.doubts.Store(reply.Doubts)
-		p.filled.Store(v.epoch)
-	}
+	p.heardFrom(reply.Epoch)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.itsClock, p.heardAt = time.Unix(reply.Clock, 0), p.k.config.Now()
@@ -278,7 +264,7 @@ func (p *peer) fill(r *Request, v *view, hurried bool) []*held {
 				one := h.sheets[head.ID]
 				switch fate := one.fateAt(p); {
 				case fate >= guest:
-				case one.Signer != k.self && !hurried && k.uptime()-one.came < 2*v.pace()+2*tickEvery && !p.needsToFill(v, one):
+				case one.Signer != k.self && !hurried && k.uptime()-one.came < 2*v.pace()+2*tickEvery:
 					p.dirty.Store(true) // its origin is probably about to bring it there
 				case (fate == lacking || fate == refused || fate == unknown && one.fresh) && r.size < 8*pageBytes:
 					if whole, err := k.reader(h, nil)(head); err == nil {
@@ -353,6 +339,8 @@ func (k *Keeper) hearAnswers(forgotten int, asked []fleet.AccountID, reply *Repl
 		return
 	}
 	for i, id := range asked {
-		k.hear(id, Sum{Period: min(reply.Used[i], maxUsed), Total: min(reply.Totals[i], maxUsed)})
+		since := reply.Since[id]
+		since.Bytes = min(since.Bytes, maxUsed)
+		k.hear(id, Sum{Period: min(reply.Used[i], maxUsed), Total: min(reply.Totals[i], maxUsed), Since: since})
 	}
 }

@@ -19,10 +19,6 @@ const (
 // A view is the fleet as this exit sees it, and where each shard belongs in it. It is never changed.
 type view struct {
 	exits, seized, down []fleet.NodeID // each in order
-	// unstarted are those of the down that have never run.
-	unstarted []fleet.NodeID
-	// ready says that exits leaves out none of which the fleet knows.
-	ready bool
 	// epoch is new whenever this exit may have dropped sheets that it said it had.
 	epoch uint64
 	peers map[fleet.NodeID]*peer
@@ -98,19 +94,17 @@ func (v *view) voids(h *sheet.Head) bool {
 }
 
 // follow brings the view up to date with the operator's records, and with which exits answer.
-// It begins a new epoch if the exits in service have changed, or if it is to start afresh.
-func (k *Keeper) follow(afresh bool) {
-	old, ready := k.view.Load(), k.fleet.Ready()
-	v := &view{exits: slices.Sorted(slices.Values(k.fleet.Exits())), seized: slices.Sorted(slices.Values(k.fleet.Seized())), epoch: old.epoch, ready: ready}
+// It begins a new epoch if the exits in service have changed.
+func (k *Keeper) follow() {
+	old := k.view.Load()
+	v := &view{exits: slices.Sorted(slices.Values(k.fleet.Exits())), seized: slices.Sorted(slices.Values(k.fleet.Seized())), epoch: old.epoch}
 	for _, id := range v.exits {
 		if p := old.peers[id]; p != nil && p.down() {
-			if v.down = append(v.down, id); !k.fleet.MayHaveRun(id) {
-				v.unstarted = append(v.unstarted, id)
-			}
+			v.down = append(v.down, id)
 		}
 	}
-	moved, voided := afresh || !slices.Equal(v.exits, old.exits), !slices.Equal(v.seized, old.seized)
-	if !moved && !voided && slices.Equal(v.down, old.down) && slices.Equal(v.unstarted, old.unstarted) && ready == old.ready {
+	moved, voided := !slices.Equal(v.exits, old.exits), !slices.Equal(v.seized, old.seized)
+	if !moved && !voided && slices.Equal(v.down, old.down) {
 		return
 	}
 	v.place()

@@ -12,7 +12,7 @@ import (
 )
 
 // An operator first has every exit Publish, and then reads each one's Report.
-// Every keeper has all of an account's use once it has caught up, so the highest figure holds.
+// Every keeper has all of an account's use once it has caught up, so the highest figure holds; see bounds.go.
 
 // publishWait is how long Publish waits for keepers that do not answer.
 const publishWait = 2 * time.Second
@@ -23,7 +23,6 @@ type Query struct {
 	From     sheet.Shard       `json:"from,omitempty"` // where a Report is to begin
 	// Retiring says that some exit is about to go. Publish then finds out which keepers are down, and leaves out the sessions.
 	Retiring bool `json:"retiring,omitempty"`
-	Shares   bool `json:"shares,omitempty"` // a Report is to have them
 }
 
 func (q *Query) shards() (wanted byShard[bool], shards []sheet.Shard) {
@@ -79,74 +78,56 @@ type Report struct {
 	// Rows has for each account its id (8), and as varints its bytes this month and in all, and the hour of its last use.
 	Rows []byte      `json:"rows"`
 	Next sheet.Shard `json:"next"`
-	// Whole has those of the shards for which the exit vouches.
-	Whole  []sheet.Shard                    `json:"whole,omitempty"`
-	Shares map[fleet.AccountID]fleet.Shares `json:"shares,omitempty"`
+	// Since is for those of the accounts that have used anything since a reset.
+	Since map[fleet.AccountID]sheet.Since `json:"since,omitempty"`
+	// Behind has the shards in which the exit is, as in a Holding.
+	Behind []sheet.Shard `json:"behind,omitempty"`
 }
 
 // Report returns one page of the answer to a query.
 func (k *Keeper) Report(q *Query) (*Report, error) {
 	wanted, shards := q.shards()
 	r, period := &Report{Next: sheet.Shards}, k.today.Load().period
-	const shareBytes = 40 // in JSON, at most
-	shares := 0
+	const sinceBytes = 70 // in JSON, at most
 	for _, s := range shards {
-		if len(r.Rows)+shares*shareBytes >= pageBytes {
+		if len(r.Rows)+len(r.Since)*sinceBytes >= pageBytes {
 			r.Next = s
 			break
 		}
-		if k.vouches(s) {
-			r.Whole = append(r.Whole, s)
+		if k.isBehind(s) {
+			r.Behind = append(r.Behind, s)
 		}
-		uses, err := k.uses(s, period, wanted[s], q.Shares)
+		uses, err := k.uses(s, period, wanted[s])
 		if err != nil {
 			return nil, err
 		}
 		for _, id := range slices.Sorted(maps.Keys(uses)) {
-			if q.Shares {
-				put(&r.Shares, id, uses[id].shares)
-				shares += len(uses[id].shares)
-			}
 			r.Rows = binary.BigEndian.AppendUint64(r.Rows, uint64(id))
 			for _, n := range []uint64{uses[id].Period, uses[id].Total, uint64(uses[id].Last)} {
 				r.Rows = binary.AppendUvarint(r.Rows, n)
+			}
+			if uses[id].Since.Bytes > 0 {
+				put(&r.Since, id, uses[id].Since)
 			}
 		}
 	}
 	return r, nil
 }
 
-// SharesOf returns what each exit has counted for an account, or nil if the sheets cannot be read.
-func (k *Keeper) SharesOf(id fleet.AccountID) fleet.Shares {
-	if uses, _ := k.uses(sheet.ShardOf(id), sheet.Period{}, map[fleet.AccountID]bool{id: true}, true); uses[id] != nil {
-		return uses[id].shares
-	}
-	return nil
-}
-
-type useAndShares struct {
-	sheet.Use
-	shares fleet.Shares
-}
-
 // uses adds up a shard's sheets, for the wanted accounts or, if that is nil, for all.
-func (k *Keeper) uses(s sheet.Shard, period sheet.Period, wanted map[fleet.AccountID]bool, withShares bool) (map[fleet.AccountID]*useAndShares, error) {
-	h, uses := &k.holdings[s], map[fleet.AccountID]*useAndShares{}
+func (k *Keeper) uses(s sheet.Shard, period sheet.Period, wanted map[fleet.AccountID]bool) (map[fleet.AccountID]sheet.Use, error) {
+	h, uses := &k.holdings[s], map[fleet.AccountID]sheet.Use{}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for from, set := range h.sets {
+	for _, set := range h.sets {
 		err := set.Sum(k.reader(h, nil), func(e sheet.Entry) {
 			if wanted != nil && !wanted[e.Account] {
 				return
 			}
-			u := uses[e.Account]
-			if u == nil {
-				u = new(useAndShares)
-				uses[e.Account] = u
+			if e.Reset != 0 && e.Reset != k.fleet.ResetOf(e.Account) {
+				e.Reset = 0
 			}
-			if u.Add(e, period); withShares && e.Bytes > 0 {
-				put((*map[fleet.NodeID]uint64)(&u.shares), from.origin, u.shares[from.origin]+e.Bytes)
-			}
+			uses[e.Account] = uses[e.Account].Plus(e.Use(period))
 		})
 		if err != nil {
 			return nil, err
@@ -168,7 +149,7 @@ func (r *Report) All(yield func(fleet.AccountID, sheet.Use) bool) {
 			}
 			rows = rows[n:]
 		}
-		if !yield(id, sheet.Use{Period: fields[0], Total: fields[1], Last: sheet.Hour(fields[2])}) {
+		if !yield(id, sheet.Use{Period: fields[0], Total: fields[1], Last: sheet.Hour(fields[2]), Since: r.Since[id]}) {
 			return
 		}
 	}

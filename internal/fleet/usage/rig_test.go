@@ -35,10 +35,8 @@ type rig struct {
 	mu            sync.Mutex
 	exits, seized []fleet.NodeID
 	running       map[fleet.NodeID]*exit
-	started       []fleet.NodeID // as the relays know
-	behind        bool           // no exit has caught up with the records
+	reset         fleet.Reset // ada's, which an exit that is cut off does not know
 	cut           map[fleet.NodeID]bool
-	keepsRelays   bool                           // an exit that is cut off has half of them on its side
 	skew          map[fleet.NodeID]time.Duration // of each one's clock from its start
 	revoked       fleet.AccountID
 	calls         int
@@ -147,7 +145,7 @@ func (e *exit) run() *exit {
 		e.gone = true
 		e.calls.Unlock()
 	}
-	e.rig.locked(func() { e.rig.running[e.self], e.rig.started = e, append(e.rig.started, e.self) })
+	e.rig.locked(func() { e.rig.running[e.self] = e })
 	return e
 }
 
@@ -206,19 +204,13 @@ func (w wire) Seized() (ids []fleet.NodeID) {
 	return ids
 }
 
-func (w wire) Ready() (ready bool) {
-	w.rig.locked(func() { ready = !w.rig.behind })
-	return ready
-}
-
-func (w wire) MayHaveRun(id fleet.NodeID) (ran bool) {
-	w.rig.locked(func() { ran = slices.Contains(w.rig.started, id) })
-	return ran
-}
-
-func (w wire) CutOff() (cut bool) {
-	w.rig.locked(func() { cut = w.rig.cut[w.from] && !w.rig.keepsRelays })
-	return cut
+func (w wire) ResetOf(id fleet.AccountID) (label uint32) {
+	w.rig.locked(func() {
+		if id == ada.ID && !w.rig.cut[w.from] {
+			label = w.rig.reset.Label()
+		}
+	})
+	return label
 }
 
 func (w wire) Revoked(id fleet.AccountID) (revoked bool) {

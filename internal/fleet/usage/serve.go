@@ -12,8 +12,6 @@ import (
 // A Request is all that one exit has to say to another about use. Any part may be empty.
 type Request struct {
 	Epoch uint64 `json:"epoch"`
-	// Waits says that the caller has yet to hear that it has been given all.
-	Waits bool `json:"waits,omitempty"`
 	// Bundle is sheets to hold. Those of one shard and one origin come together.
 	Bundle
 	// Check asks what has become of other sheets, as shard (2) and id (8) each.
@@ -48,13 +46,11 @@ type Reply struct {
 	Seized int        `json:"seized,omitempty"`
 	// Totals is as Used, for all time.
 	Totals []uint64 `json:"totals,omitempty"`
+	// Since is for those of the accounts that have used anything since a reset.
+	Since map[fleet.AccountID]sheet.Since `json:"since,omitempty"`
 	// Seats has all that are known of the accounts in the request's. They may be too few unless the keeper is Informed.
 	Seats    Seats `json:"seats,omitempty"`
 	Informed bool  `json:"informed,omitempty"`
-	// GivenAll is the digest of the exits in service, once the caller has been given all that is here for it.
-	GivenAll uint64 `json:"given_all,omitempty"`
-	// Doubts comes with GivenAll, if the caller Waits.
-	Doubts *Doubts `json:"doubts,omitempty"`
 	// Bundle answers Fetch.
 	Bundle
 }
@@ -81,9 +77,6 @@ func (k *Keeper) Serve(caller fleet.NodeID, r *Request) (*Reply, error) {
 	reply := &Reply{Epoch: v.epoch, Clock: k.config.Now().Unix(), Period: period.From, Seized: len(v.seized), Seats: Seats{}, Informed: k.informed(v)}
 	if p := v.peers[caller]; p != nil {
 		p.heardFrom(r.Epoch)
-		if reply.GivenAll = p.givenAll(v); reply.GivenAll != 0 && r.Waits {
-			reply.Doubts = k.doubts()
-		}
 	}
 	backlog, _ := k.store.status()
 	groups, err := k.unpack(r.Bundle)
@@ -118,8 +111,11 @@ func (k *Keeper) Serve(caller fleet.NodeID, r *Request) (*Reply, error) {
 		k.holdings[s].mu.Unlock()
 	}
 	for _, id := range r.Ask {
-		sum, _ := k.holdings[sheet.ShardOf(id)].sums.get(id, period)
+		sum, _ := k.holdings[sheet.ShardOf(id)].sums.get(id, k.fleet.ResetOf(id), period)
 		reply.Used, reply.Totals = append(reply.Used, sum.Period), append(reply.Totals, sum.Total)
+		if sum.Since.Bytes > 0 {
+			put(&reply.Since, id, sum.Since)
+		}
 	}
 	k.hearSeats(r.Seats, fromItsExit)
 	for id := range r.Seats {

@@ -38,12 +38,10 @@ type asSeenBy struct {
 	self fleet.NodeID
 }
 
-func (k *keepers) Exits() []fleet.NodeID        { return k.ids }
-func (k *keepers) Ready() bool                  { return true }
-func (k *keepers) MayHaveRun(fleet.NodeID) bool { return true }
-func (k *keepers) CutOff() bool                 { return false }
-func (k *keepers) Seized() []fleet.NodeID       { return nil }
-func (k *keepers) Revoked(fleet.AccountID) bool { return false }
+func (k *keepers) Exits() []fleet.NodeID          { return k.ids }
+func (k *keepers) ResetOf(fleet.AccountID) uint32 { return 0 }
+func (k *keepers) Seized() []fleet.NodeID         { return nil }
+func (k *keepers) Revoked(fleet.AccountID) bool   { return false }
 
 func (k asSeenBy) Call(_ context.Context, exit fleet.NodeID, r *usage.Request) (*usage.Reply, error) {
 	return k.byID[exit].Serve(k.self, r)

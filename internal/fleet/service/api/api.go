@@ -85,7 +85,7 @@ func Handler(ctx context.Context, to *service.Service, cells Cells, perSecond in
 	}
 	mux.Handle("POST /api/admin/token", endpoint(s.logIn))
 	mux.Handle("GET /openapi.json", endpoint(func(*http.Request) (any, error) { return json.RawMessage(description), nil }))
-	mux.Handle("GET /health", endpoint(func(*http.Request) (any, error) { return struct{}{}, discreet(to.Health()) }))
+	mux.Handle("GET /health", endpoint(func(*http.Request) (any, error) { return struct{}{}, discreet(to.Fault()) }))
 	mux.Handle("/", endpoint(func(*http.Request) (any, error) { return nil, errNoCall }))
 	return http.MaxBytesHandler(mux, maxBody)
 }

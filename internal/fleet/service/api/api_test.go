@@ -10,6 +10,8 @@ import (
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
+	"larchway.example/larchway/internal/fleet/usage"
+	"larchway.example/larchway/internal/fleet/usage/sheet"
 )
 
 func TestTheDescriptionHasEveryCall(t *testing.T) {
@@ -27,5 +29,14 @@ func TestANameDoesNotReturnToItsFormerHolder(t *testing.T) {
 	deleted := authority.User{Account: fleet.Account{ID: 2}, Revoked: true}
 	if u, err := holder([]authority.User{former, deleted}); !errors.Is(err, errNotFound) {
 		t.Errorf("the name is account %v's, %v", u.ID, err)
+	}
+}
+
+func TestOldUseThatTurnsUpLateEndsNoHold(t *testing.T) {
+	h := hold{Seconds: 60, Used: 5, UnseenUntil: 1000}
+	for last, want := range map[sheet.Hour]bool{999: false, 1000: true} {
+		if h.isOver(authority.User{}, usage.Sum{Total: 9, Last: last}) != want {
+			t.Errorf("use in the hour %d", last)
+		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/fleet/directory"
 	"larchway.example/larchway/internal/fleet/service"
+	"larchway.example/larchway/internal/fleet/usage/sheet"
 )
 
 // answer runs f as a job, and describes the account that it returns.
@@ -20,7 +21,7 @@ func (s *server) answer(c *call, f func(*service.Work) (authority.User, error)) 
 		switch u, err = f(w); {
 		case err != nil || c.needsNoUse:
 		case c.isChange: // it has been made, whether or not the use can be shown
-			w.Await(u.ID)
+			w.AskIfKnown(u.ID)
 		default:
 			w.Ask(u.ID)
 		}
@@ -36,7 +37,7 @@ func (s *server) answer(c *call, f func(*service.Work) (authority.User, error)) 
 func (s *server) describeWhole(c *call, r *authority.Registrar, u authority.User, sums directory.Sums) *User {
 	out := Describe(r, u)
 	if sum, known := sums[u.ID]; known || c.needsNoUse {
-		out.WithUse(sum.Sum)
+		out.WithUse(sum.Sum, sum.Behind)
 	}
 	invite := r.InviteTo(u)
 	if invite != nil && s.cells != nil && u.InService(time.Now()) {
@@ -92,6 +93,9 @@ func (s *server) modify(c *call) (any, error) {
 			return nil, err
 		}
 		in.usedBefore = *before.LifetimeUsedTraffic
+		if before.AtLeast {
+			in.unseenUntil = sheet.HourOf(time.Now())
+		}
 	}
 	return s.alter(c, c.once(otherChanges, onHolder(func(r *authority.Registrar, u authority.User) error {
 		if err := in.checkAgainstHold(u, detailsOf(r, u)); err != nil {
@@ -117,25 +121,7 @@ func (s *server) remove(c *call) (any, error) {
 }
 
 func (s *server) reset(c *call) (any, error) {
-	var before authority.User
-	sums, err := s.do(c.Context(), func(w *service.Work) (err error) {
-		if before, err = find(w.Registrar, c.username); err == nil {
-			w.Ask(before.ID)
-			w.AskShares(before.ID)
-		}
-		return err
-	})
-	if err != nil {
-		return nil, err
-	} else if err := before.CheckTotal(sums[before.ID].Total); err != nil && s.service.MissesAnExit() {
-		return nil, errors.Join(service.ErrUnavailable, err)
-	}
-	return s.alter(c, c.once(resets, onHolder(func(r *authority.Registrar, u authority.User) error {
-		if u.ID != before.ID {
-			return errNotFound // it was deleted meanwhile, and its name given again
-		}
-		return r.ResetUse(u, sums[u.ID].Total, sums[u.ID].Shares)
-	})))
+	return s.alter(c, c.once(resets, onHolder(func(r *authority.Registrar, u authority.User) error { return r.ResetUse(u) })))
 }
 
 func (s *server) replaceLink(c *call) (any, error) {

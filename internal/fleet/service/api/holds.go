@@ -17,6 +17,8 @@ import (
 	"larchway.example/larchway/internal/fleet/entry"
 	"larchway.example/larchway/internal/fleet/logdb"
 	"larchway.example/larchway/internal/fleet/service"
+	"larchway.example/larchway/internal/fleet/usage"
+	"larchway.example/larchway/internal/fleet/usage/sheet"
 )
 
 // An account on hold has no expiry until the service sees that it has been used. Exits know nothing
@@ -32,6 +34,8 @@ type hold struct {
 	Seconds uint64    `json:"s"`
 	Timeout time.Time `json:"t,omitzero"`  // when its time begins even if it is unused
 	Used    uint64    `json:"u,omitempty"` // all the bytes from before the hold
+	// UnseenUntil is set if Used was a lower bound. Bytes that turn up later with an earlier hour are from before the hold too.
+	UnseenUntil sheet.Hour `json:"b,omitempty"`
 }
 
 func (c *change) holds() bool { return c.Status != nil && *c.Status == onHold }
@@ -46,11 +50,11 @@ func (c *change) editedHold(old hold) hold {
 	timeout := cmp.Or(time.Time(c.HoldTimeout), old.Timeout)
 	switch {
 	case c.holds():
-		return hold{uint64(c.HoldSeconds), timeout, c.usedBefore}
+		return hold{uint64(c.HoldSeconds), timeout, c.usedBefore, c.unseenUntil}
 	case old.Seconds == 0, c.givesExpiry(), c.Expire != nil && c.enables():
 		return hold{}
 	}
-	return hold{cmp.Or(uint64(c.HoldSeconds), old.Seconds), timeout, old.Used}
+	return hold{cmp.Or(uint64(c.HoldSeconds), old.Seconds), timeout, old.Used, old.UnseenUntil}
 }
 
 // checkAgainstHold refuses an expiry for an account that is to stay on hold. Marzban takes that, and drops it at the first use.
@@ -118,24 +122,27 @@ func (s *server) endHolds(ctx context.Context) error {
 	voided := slices.ContainsFunc(nodes.ExitRecords(), func(r *fleet.Record) bool { return nodes.Seized(r.Exit.ID) })
 	return s.askEach(ctx, (*service.Work).AskIfKnown, held, func(r *authority.Registrar, u authority.User, sums directory.Sums) {
 		sum, known := sums[u.ID]
-		if h, used := detailsOf(r, u).Hold, sum.Total; known && used < h.Used && voided {
+		h, used, isExact := detailsOf(r, u).Hold, sum.Total, known && !sum.Behind
+		if isExact && voided && used < h.Used {
 			_, _ = s.do(ctx, func(w *service.Work) error { return lowerHold(w.Registrar, u, h, used) }) // the next round tries again
-		} else if h.isOver(u, used) {
-			_, _ = s.do(ctx, func(w *service.Work) error { return endHold(w.Registrar, u, used) }) // the next round tries again
+		} else if h.isOver(u, sum.Sum) {
+			_, _ = s.do(ctx, func(w *service.Work) error { return endHold(w.Registrar, u, sum.Sum) }) // the next round tries again
 		}
 	})
 }
 
 // isOver is also true if a command has given the account an expiry.
-func (h hold) isOver(u authority.User, used uint64) bool {
-	return h.Seconds > 0 && (used > h.Used || !u.Expires.IsZero() || !h.Timeout.IsZero() && time.Now().After(h.Timeout))
+func (h hold) isOver(u authority.User, sum usage.Sum) bool {
+	used := sum.Total > h.Used && sum.Last >= h.UnseenUntil
+	timedOut := !h.Timeout.IsZero() && time.Now().After(h.Timeout)
+	return h.Seconds > 0 && (used || timedOut || !u.Expires.IsZero())
 }
 
 // endHold reads the account again, since a request or another instance may have changed it.
-func endHold(r *authority.Registrar, u authority.User, used uint64) error {
+func endHold(r *authority.Registrar, u authority.User, sum usage.Sum) error {
 	u, err := r.User(u.ID)
 	d := detailsOf(r, u)
-	if err != nil || !d.Hold.isOver(u, used) {
+	if err != nil || !d.Hold.isOver(u, sum) {
 		return err
 	} else if !u.Expires.IsZero() {
 		d.Hold = hold{}

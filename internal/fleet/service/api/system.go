@@ -21,6 +21,7 @@ type census struct {
 	byStatus map[string]int
 	users    int
 	bytes    uint64
+	atLeast  bool // as a User's
 	staleAt  time.Time
 }
 
@@ -32,9 +33,10 @@ func (s *server) takeCensus(ctx context.Context) (*census, error) {
 	count := func() error {
 		defer func() { some = nil }()
 		return s.withUse(ctx, some, func(r *authority.Registrar, u authority.User, sums directory.Sums) {
+			out.atLeast = out.atLeast || sums[u.ID].Behind
 			if out.bytes += sums[u.ID].Total; !u.Revoked {
 				out.users++
-				out.byStatus[Describe(r, u).WithUse(sums[u.ID].Sum).Status]++
+				out.byStatus[Describe(r, u).WithUse(sums[u.ID].Sum, false).Status]++
 			}
 		})
 	}
@@ -67,6 +69,7 @@ func (s *server) system(c *call) (any, error) {
 		"version": load.Release, "total_user": users.users, "online_users": load.Sessions,
 		"outgoing_bandwidth": users.bytes, "outgoing_bandwidth_speed": load.BitsPerSecond / 8, "incoming_bandwidth": 0, "incoming_bandwidth_speed": 0,
 		"mem_total": memory.Sys, "mem_used": memory.HeapInuse, "cpu_cores": runtime.NumCPU(), "cpu_usage": 0,
+		"used_at_least": users.atLeast,
 	}
 	for _, status := range statuses {
 		out["users_"+status] = users.byStatus[status]

@@ -14,6 +14,7 @@ import (
 type usageReport struct {
 	Username string     `json:"username"`
 	Usages   []usageRow `json:"usages"`
+	AtLeast  bool       `json:"used_at_least,omitempty"`
 }
 
 type usageRow struct {
@@ -43,7 +44,7 @@ func (s *server) usage(c *call) (any, error) {
 		return nil, err
 	}
 	bytes, err := usedIn(asked, now, u, sums[u.ID].Sum)
-	return usageReport{u.Name, []usageRow{{NodeName: "Master", UsedTraffic: bytes}}}, err
+	return usageReport{u.Name, []usageRow{{NodeName: "Master", UsedTraffic: bytes}}, sums[u.ID].Behind}, err
 }
 
 // usedIn leaves out what came before the last reset, as Marzban does. The exits keep no history, so it fails for most spans.

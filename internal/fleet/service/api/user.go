@@ -39,6 +39,8 @@ type User struct {
 	// A command leaves these out unless it has asked the exits.
 	UsedTraffic         *uint64 `json:"used_traffic,omitempty"`
 	LifetimeUsedTraffic *uint64 `json:"lifetime_used_traffic,omitempty"`
+	// AtLeast says that those two are lower bounds, so that an account which is called active may be limited.
+	AtLeast bool `json:"used_at_least,omitempty"`
 
 	Links           []string `json:"links"`
 	SubscriptionURL string   `json:"subscription_url"`
@@ -150,7 +152,8 @@ func charged(a fleet.Account, sum usage.Sum) uint64 {
 }
 
 // WithUse adds what the exits have counted.
-func (u *User) WithUse(sum usage.Sum) *User {
+func (u *User) WithUse(sum usage.Sum, atLeast bool) *User {
+	u.AtLeast = atLeast
 	used := charged(u.account.Account, sum)
 	u.UsedTraffic, u.LifetimeUsedTraffic = &used, &sum.Total
 	u.Status = statusAt(time.Now(), u.account, u.details, used)
@@ -179,9 +182,10 @@ type change struct {
 	Pool      *string `json:"pool"`
 	Note      *string `json:"note"`
 
-	HoldSeconds amount `json:"on_hold_expire_duration"`
-	HoldTimeout moment `json:"on_hold_timeout"`
-	usedBefore  uint64 // as a hold's Used
+	HoldSeconds amount     `json:"on_hold_expire_duration"`
+	HoldTimeout moment     `json:"on_hold_timeout"`
+	usedBefore  uint64     // as a hold's Used
+	unseenUntil sheet.Hour // and its UnseenUntil
 
 	NextPlan map[string]any `json:"next_plan"`
 

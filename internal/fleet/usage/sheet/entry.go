@@ -42,18 +42,20 @@ type Entry struct {
 	Account fleet.AccountID
 	Bytes   uint64
 	Hour    Hour
+	// Reset is the label of the account's last reset, as the exit knew it when it counted them. It is zero if there was none.
+	Reset uint32
 }
 
-func byAccountAndHour(a, b Entry) int {
+func byAccountResetAndHour(a, b Entry) int {
 	if a.Account != b.Account {
 		return cmp.Compare(a.Account, b.Account)
 	}
-	return cmp.Compare(a.Hour, b.Hour)
+	return cmp.Or(cmp.Compare(a.Reset, b.Reset), cmp.Compare(a.Hour, b.Hour))
 }
 
-// Merge sorts entries in place, and leaves one for each account and month.
+// Merge sorts entries in place, and leaves one for each account, reset and month.
 func Merge(entries []Entry) []Entry {
-	slices.SortFunc(entries, byAccountAndHour)
+	slices.SortFunc(entries, byAccountResetAndHour)
 	out := entries[:0]
 	var month Period // of the last entry that needed one
 	var total uint64 // of the present account
@@ -61,6 +63,9 @@ func Merge(entries []Entry) []Entry {
 		last := len(out) - 1
 		if last < 0 || out[last].Account != e.Account {
 			last, total = -1, 0
+		}
+		if last >= 0 && out[last].Reset != e.Reset {
+			last = -1
 		}
 		e.Bytes = min(e.Bytes, maxBytes-total)
 		total += e.Bytes
@@ -84,11 +89,39 @@ func Age(entries []Entry, before Hour) []Entry {
 		if e.Hour >= before || e.Hour == Undated {
 			continue
 		}
-		if entries[i].Hour = Undated; i == n-1 || entries[i+1].Account != e.Account {
-			entries = append(entries, Entry{Account: e.Account, Hour: e.Hour})
+		entries[i].Hour = Undated
+		if i == n-1 || entries[i+1].Account != e.Account || entries[i+1].Reset != e.Reset {
+			entries = append(entries, Entry{Account: e.Account, Hour: e.Hour, Reset: e.Reset})
 		}
 	}
 	return Merge(entries)
+}
+
+// A reset's label is written before the first entry that has it, as two entries with no bytes. Their hours are the label's
+// high and low 16 bits plus one, and so fall in the 1970s. Releases that know of no labels therefore read and keep such a sheet.
+const lastLabelHour Hour = 1 << 16
+
+func labelEntries(e Entry) []Entry {
+	return []Entry{{Account: e.Account, Hour: Hour(e.Reset>>16) + 1}, {Account: e.Account, Hour: Hour(e.Reset&0xffff) + 1}}
+}
+
+func (e Entry) isLabel() bool { return e.Bytes == 0 && e.Hour != Undated && e.Hour <= lastLabelHour }
+
+// withLabels returns merged entries as they are written.
+func withLabels(entries []Entry) []Entry {
+	out := make([]Entry, 0, len(entries))
+	var last Entry
+	for _, e := range entries {
+		if e.isLabel() { // it was counted by a clock that had not been set, and says nothing
+			continue
+		}
+		if e.Reset != 0 && (e.Account != last.Account || e.Reset != last.Reset) {
+			out = append(out, labelEntries(e)...)
+		}
+		out = append(out, e)
+		last = e
+	}
+	return out
 }
 
 // encode writes three varints for each entry: how far the account's id, without its shard, is past the last one's;
@@ -107,8 +140,22 @@ func encode(entries []Entry, latest Hour) []byte {
 	return body
 }
 
-// Entries yields the entries of a Whole sheet, by account and hour.
-func (s *Sheet) Entries(yield func(Entry) bool) { s.decode(yield) }
+// Entries yields the entries of a Whole sheet, by account, reset and hour.
+func (s *Sheet) Entries(yield func(Entry) bool) {
+	var account fleet.AccountID
+	var reset uint32
+	s.decode(func(e Entry) bool {
+		if e.Account != account {
+			account, reset = e.Account, 0
+		}
+		if e.isLabel() {
+			reset = reset<<16 | uint32(e.Hour-1)
+			return true
+		}
+		e.Reset = reset
+		return yield(e)
+	})
+}
 
 // decode reports whether it has reached the body's end.
 func (s *Sheet) decode(yield func(Entry) bool) bool {

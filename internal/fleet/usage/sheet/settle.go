@@ -3,8 +3,6 @@ package sheet
 import (
 	"cmp"
 	"slices"
-
-	"larchway.example/larchway/internal/fleet"
 )
 
 // A Set is the sheets of one exit in one shard that still count. They are all Inherited, or none is.
@@ -75,7 +73,7 @@ func (s Set) Sum(read func(*Head) (*Sheet, error), add func(Entry)) error {
 	return nil
 }
 
-// higher combines two merged views of the same use. Each account gets the higher total, and the higher figure for its last month.
+// higher combines two merged views of the same use. Each account gets the higher of each of its figures.
 func higher(a, b []Entry) (out []Entry) {
 	for len(a) > 0 && len(b) > 0 {
 		account := min(a[0].Account, b[0].Account)
@@ -96,40 +94,7 @@ func higher(a, b []Entry) (out []Entry) {
 			}
 			most = most.Max(u)
 		}
-		if most.Total > most.Period {
-			out = append(out, Entry{account, most.Total - most.Period, Undated})
-		}
-		out = append(out, Entry{account, most.Period, latest})
+		out = append(out, most.entries(account)...)
 	}
 	return slices.Concat(out, a, b)
-}
-
-// Use is one account's bytes.
-type Use struct {
-	Period, Total uint64
-	Last          Hour
-}
-
-// Add counts an entry.
-func (u *Use) Add(e Entry, period Period) {
-	if u.Total, u.Last = u.Total+e.Bytes, max(u.Last, e.Hour); period.Has(e.Hour) {
-		u.Period += e.Bytes
-	}
-}
-
-// Max combines two views of the same use, each of which may lack some.
-func (u Use) Max(other Use) Use {
-	return Use{max(u.Period, other.Period), max(u.Total, other.Total), max(u.Last, other.Last)}
-}
-
-// Charged returns the bytes that count against an account's quota, in the month that began at an hour.
-func (u Use) Charged(a fleet.Account, month Hour) uint64 {
-	sinceReset := u.Total - min(a.Reset.Bytes, u.Total)
-	switch {
-	case a.QuotaIsTotal:
-		return sinceReset
-	case a.Reset.At != 0 && Hour(a.Reset.At/3600) >= month:
-		return min(u.Period, sinceReset)
-	}
-	return u.Period
 }

@@ -86,6 +86,7 @@ func (s *Sheet) Bytes() []byte { return slices.Concat(s.Signed, s.Body) }
 
 // Sign returns the sheet of entries that Merge has returned. It fills in the head's ID, Latest and Size.
 func Sign(h Head, entries []Entry, sign func(message []byte) []byte) *Sheet {
+	entries = withLabels(entries)
 	h.Latest = 0
 	for _, e := range entries {
 		h.Latest = max(h.Latest, e.Hour)

@@ -27,7 +27,7 @@ func TestTheFormat(t *testing.T) {
 	const frozen = "01000700010001000000000000000000000002000809700200000000000000090000000000000000000000090000000200000000000000090000000500000000" +
 		"00000009000000060000000a3c638d8ac3c2ad34bea189b15e79c99679923cd19b4307f81e826006eccf72e00000000000000000000000000000000000000000" +
 		"00000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000ac02000214030101"
-	entries := []Entry{{7, 300, Undated}, {7, 20, january}, {7 + 3*Shards, 1, february}}
+	entries := []Entry{{7, 300, Undated, 0}, {7, 20, january, 0}, {7 + 3*Shards, 1, february, 0}}
 	if got := hex.EncodeToString(of(2, entries, 0, 1, 5).Bytes()); got != frozen {
 		t.Fatalf("wrote %s", got)
 	}
@@ -37,7 +37,7 @@ func TestTheFormat(t *testing.T) {
 }
 
 func FuzzParse(f *testing.F) {
-	f.Add(of(1, []Entry{{7, 1 << 63, january}, {7, 1 << 63, february}}, 3).Bytes())
+	f.Add(of(1, []Entry{{7, 1 << 63, january, 0}, {7, 1 << 63, february, 0}}, 3).Bytes())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		s, err := Parse(data)
 		if err != nil {
@@ -56,8 +56,8 @@ func FuzzParse(f *testing.F) {
 
 func TestAgeKeepsTotalsAndLastHours(t *testing.T) {
 	const idle, busy fleet.AccountID = 7, 7 + Shards
-	got := Age([]Entry{{busy, 1, february + 3}, {idle, 20, january}, {busy, 300, january}, {idle, 4000, Undated}, {busy, 5, february}, {idle, 1, january - 900}}, february)
-	if want := []Entry{{idle, 4021, Undated}, {idle, 0, january}, {busy, 300, Undated}, {busy, 6, february + 3}}; !reflect.DeepEqual(got, want) {
+	got := Age([]Entry{{busy, 1, february + 3, 0}, {idle, 20, january, 0}, {busy, 300, january, 0}, {idle, 4000, Undated, 0}, {busy, 5, february, 0}, {idle, 1, january - 900, 0}}, february)
+	if want := []Entry{{idle, 4021, Undated, 0}, {idle, 0, january, 0}, {busy, 300, Undated, 0}, {busy, 6, february + 3, 0}}; !reflect.DeepEqual(got, want) {
 		t.Errorf("got %v", got)
 	}
 }
@@ -67,11 +67,13 @@ func TestSheetsCountOnceHoweverTheyOverlap(t *testing.T) {
 	fold := func(rank uint32, numbers ...uint32) *Sheet {
 		var entries []Entry
 		for _, n := range numbers {
-			entries = append(entries, Entry{7, []uint64{1, 10, 100, 1000}[n], january})
+			entries = append(entries, Entry{7, []uint64{1, 10, 100, 1000}[n], january, 0})
 		}
 		return of(rank, entries, numbers...)
 	}
-	table := func(month, earlier uint64) *Sheet { return of(0, []Entry{{7, month, january}, {7, earlier, Undated}}) }
+	table := func(month, earlier uint64) *Sheet {
+		return of(0, []Entry{{7, month, january, 0}, {7, earlier, Undated, 0}})
+	}
 	for name, c := range map[string]struct {
 		sheets       []*Sheet
 		month, total uint64
@@ -96,9 +98,35 @@ func TestSheetsCountOnceHoweverTheyOverlap(t *testing.T) {
 			testkit.Check(t, set.Sum(func(h *Head) (*Sheet, error) {
 				return c.sheets[slices.IndexFunc(c.sheets, func(s *Sheet) bool { return s.ID == h.ID })], nil
 			}, func(e Entry) { use.Add(e, january.Month()) }))
-			if use != (Use{c.month, c.total, january}) || len(set.All()) != c.kept {
+			if use != (Use{Period: c.month, Total: c.total, Last: january}) || len(set.All()) != c.kept {
 				t.Errorf("%s: %+v in %d sheets", name, use, len(set.All()))
 			}
 		}
+	}
+}
+
+func TestLabelsAreReadBackAndAddNothingForAnEarlierRelease(t *testing.T) {
+	entries := []Entry{{7, 1, january, 0}, {7, 20, Undated, 1 << 16}, {7, 300, january, 1<<32 - 1}, {7, 4000, february, 1<<32 - 1}, {7 + Shards, 5, january, 0}}
+	s := testkit.Must(Parse(of(0, slices.Clone(entries), 0).Bytes()))
+	if got := slices.Collect(s.Entries); !slices.Equal(got, entries) {
+		t.Errorf("read %v", got)
+	}
+	var unlabelled Use
+	s.decode(func(e Entry) bool {
+		unlabelled.Add(e, february.Month())
+		return true
+	})
+	if unlabelled != (Use{Period: 4000, Total: 4326, Last: february}) {
+		t.Errorf("an earlier release has %+v", unlabelled)
+	}
+}
+
+func TestBytesCountOnceThoughOneViewHasDroppedTheirLabel(t *testing.T) {
+	var use Use
+	for _, e := range higher([]Entry{{7, 50, january, 0}}, []Entry{{7, 20, january, 0}, {7, 30, january, 9}}) {
+		use.Add(e, january.Month())
+	}
+	if use != (Use{50, 50, january, Since{9, 30}}) {
+		t.Errorf("got %+v", use)
 	}
 }

@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/base/testkit"
-	"larchway.example/larchway/internal/fleet/authority"
-	"larchway.example/larchway/internal/fleet/operator"
 	"larchway.example/larchway/internal/lab/shop"
 )
 
@@ -25,38 +23,20 @@ func newRigOfTwoExits(t *testing.T) *rig {
 	return r
 }
 
-func TestAnExitThatHasHeardNobodyTakesRenewalsButGivesNoCount(t *testing.T) {
+func TestAnExitThatHasHeardNobodyTakesResetsAndGivesABound(t *testing.T) {
 	testkit.Long(t)
 	r := newRigOfTwoExits(t)
-	exits := r.bed.Exits
-	health := func(code int) func() bool {
-		return func() bool {
-			reply, _ := r.Try(r.ctx, "", "GET", "/health", nil)
-			return reply.Code == code
-		}
-	}
-	exits[1].Kill()
-	a := testkit.Must(authority.Open(r.bed.Net))
-	o := testkit.Must(operator.New(a))
-	testkit.Check(t, a.Close())
-	r.await("the last exit to have heard the relays", func() bool {
-		return !slices.ContainsFunc(o.Survey(r.ctx).Relays, func(s operator.RelayState) bool {
-			return s.Health == operator.HealthDown || s.Health == operator.HealthUnknown
-		})
-	})
+	r.bed.Exits[1].Kill()
 	for _, relay := range r.bed.Relays {
 		relay.Kill()
 	}
-	r.await("the service to be unhealthy", health(503))
-	if reply, _ := r.Try(r.ctx, "", "POST", "/api/user/ada/reset", nil); reply.Code == 200 {
-		t.Error("a reset is confirmed")
+	for _, request := range []string{"GET /api/user/ada", "POST /api/user/ada/reset"} {
+		if reply := r.ok(request, nil); !reply.AtLeast {
+			t.Errorf("%s gives its count as exact: %+v", request, reply)
+		}
 	}
-	if reply, _ := r.Try(r.ctx, "", "PUT", "/api/user/ada", shop.Fields{"expire": time.Now().Unix() + 3600}); reply.Code != 200 || reply.UsedTraffic != nil {
-		t.Errorf("a renewal gets %+v", reply)
-	}
-	testkit.Check(t, exits[1].Start())
-	r.await("the service to be healthy", health(200))
-	r.ok("POST /api/user/ada/reset", nil)
+	testkit.Check(t, r.bed.Exits[1].Start())
+	r.await("the count to be exact", func() bool { return !r.ok("GET /api/user/ada", nil).AtLeast })
 }
 
 func TestASilentFirstExitHoldsUpOnlyTheFirstWrites(t *testing.T) {

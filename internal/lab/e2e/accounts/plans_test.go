@@ -204,7 +204,7 @@ func TestAnAccountOnHoldRunsFromItsFirstUse(t *testing.T) {
 
 func TestAQuotaCanReturnByTheDayWeekOrYear(t *testing.T) {
 	testkit.Long(t)
-	testkit.KnownIssue(t, `it can be no_reset or month`, "the accounts service refuses quotas that return by the day, week or year")
+	testkit.KnownIssue(t, `422 .*it can be no_reset or month`, "the accounts service refuses quotas that return by the day, week or year")
 	r := newRig(t)
 	r.serve(r.bed.Net)
 	for _, period := range []string{"day", "week", "year"} {

@@ -1,0 +1,17 @@
+package ledger
+
+import (
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/entry"
+)
+
+// Reset returns an account's last one.
+func (l *Ledger) Reset(id fleet.AccountID) fleet.Reset {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	c, ok := l.tables[entry.Accounts].get(uint64(id)).Get(entry.Reset)
+	if !ok {
+		return fleet.Reset{}
+	}
+	return entry.NewCells(c).Apply(fleet.Account{}, 0).Reset
+}
