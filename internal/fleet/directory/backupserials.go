@@ -14,7 +14,7 @@ import (
 
 // BackupSerials knows the serial of each exit's latest backup. Relays carry those from
 // one announcement to the next, and on their disks, so if all exits lose their disks at once, they still
-// learn that there was a backup, and do not take themselves for a new network. An exit that has run is listed even if it has made none.
+// learn that there was a backup, and do not take themselves for a new network.
 type BackupSerials struct {
 	Key [32]byte // known to exits alone, so that no relay can invent a serial
 
@@ -43,13 +43,6 @@ func (w *BackupSerials) Latest(exit fleet.NodeID) (serial uint64, informed bool)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.serials[exit], w.informed
-}
-
-// Started returns the exits that are known to have run.
-func (w *BackupSerials) Started() []fleet.NodeID {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return slices.Collect(maps.Keys(w.serials))
 }
 
 func (w *BackupSerials) sign(entries []byte) signedSerials {
