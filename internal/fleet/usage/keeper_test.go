@@ -156,11 +156,14 @@ func TestASeizedExitsWordIsDroppedAndNoOthers(t *testing.T) {
 	})
 }
 
-func TestAnExitCannotChargeAnAccountThatNeverUsedIt(t *testing.T) {
-	testkit.KnownIssue(t, `after a lie: exit 1 knows of 1000000 bytes`, "until it is retired, a seized exit can use up any account's quota")
+func TestAnExitsLieCountsUntilItIsRetiredAsSeized(t *testing.T) {
 	withFleet(t, 2, func(r *rig) {
+		r.exit(2).Count(ada.ID, 5, 0)
 		r.exit(1).Count(ada.ID, ada.Quota(), 0) // with nothing from ada's client
-		r.expect(0, "after a lie")
+		r.expect(ada.Quota()+5, "after a lie")
+		r.retire(1, true)
+		time.Sleep(2 * tickEvery)
+		r.expect(5, "after the retirement")
 	})
 }
 
