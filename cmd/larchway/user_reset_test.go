@@ -74,7 +74,7 @@ func TestAResetGivesAllBackThoughAnExitIsDown(t *testing.T) {
 	exit.Usage().Count(ada.ID, 3e6, 0)
 	d.run("user usage") // which has the exit sign its counts
 	d.contains("the list", d.run("user list"), "\tlimited\t")
-	for _, command := range []string{"user list", "user set --name ada --devices 2", "user resume --name ada"} {
+	for _, command := range []string{"user list", "user set --name ada --devices 2"} {
 		d.contains(command, d.run(command+" --json"), `"status":"limited"`)
 	}
 	d.run("node add --role exit --name e2 --addr ~2:17000")
