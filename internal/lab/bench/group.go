@@ -81,7 +81,7 @@ func (g *Group) draw(profile string, users int, length time.Duration) (err error
 
 // cores returns how many to set aside for the group, which leaves about a third of them idle.
 func (g *Group) cores() float64 {
-	const perUser, perMbit = 0.15, 0.009
+	const perUser, perMbit = 0.165, 0.01
 	var cores float64
 	for _, u := range g.Users {
 		cores += perUser + perMbit*u.Rate[middlebox.Down]/1e6

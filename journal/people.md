@@ -1,0 +1,38 @@
+# Phones, boxes that meddle with TCP, and a population
+
+## The problem
+
+Every client in the lab was root on a kernel with BBR. A phone's kernel has CUBIC, and with UDP blocked at 30% loss that turns a fetch p99 of 0.83 s into 12 to 14 s. The manual called the first figure a phone's.
+Nothing in the lab looked at TCP's numbers either, and each figure was of one link, though the slowest 1% of fetches belong to a few unlucky users.
+
+## Choices
+
+| Question | Choice | What else was considered |
+|---|---|---|
+| How is BBR denied? | The default route is locked to CUBIC | The kernel's list of allowed algorithms is the whole machine's |
+| How is a client an ordinary user? | `setpriv` to nobody, keeping only the privileges over files | Changing the owner of every folder and test program |
+| Where do the boxes stand? | Beyond the link's loss, where they see a phone's holes | Beside the phone, a check would see nothing wrong. A real path has loss on both sides of a proxy, and ours has none beyond it |
+| Which check do people meet? | conntrack. A test shows that it passes an acknowledgement across a hole, so `strict` was added, which drops it | Giving people `strict`, for which we have no evidence |
+| One fleet for all? | Groups of ten, each with a fleet | 200 links add up to 5 Gbit/s, for a middlebox with one lock. Groups that grew with the machine would change what a burn costs |
+| Are fetches thinned on slow links? | No, only pages | Thinning both, as `field` does, would make the slowest users count least |
+| How are shares drawn? | By irrational strides, so 200 people have each share to within 4 points | Independent draws |
+| What is the limit? | The same fetches through the middlebox's own engine, with a modelled neighbour | The bench's formula puts every round trip through a neighbour's full queue. At 5% loss CUBIC builds none: the engine gives under 0.24 s, and the formula 1.2 s |
+
+## The first figures
+
+These are of 200 users with seed 1, for 150 s each, on 32 cores. Larchway is 66f486e9. The others ran with no freezing or burning, from sing-box 1.13.2. Hysteria 2.12.1 could not be fetched.
+The limit was 291 ms at p50 and 0.99 to 1.03 s at p99.
+
+| Tunnel | Groups at once | Cores busy in the worst 10 s | Timers late at p99, ms | Fetch p50, ms | p99, ms | Failed | Where UDP passes: p99, ms; median download, Mbit/s |
+|---|---|---|---|---|---|---|---|
+| Larchway | about 12 | 96% | 2.0 | 621 | failed | 3.6% | 3,878; 9.3 |
+| Larchway | about 8 | 86% | 1.6 | 513 | failed | 4.2% | 2,679; 14.5 |
+| VLESS | 20 | 95% | 61 | 2,697 | 22,966 | 0.75% | 26,257; 5.7 |
+| VLESS | 10 | 78% | 1.4 | 1,477 | 15,550 | 0.45% | 15,783; 7.2 |
+| TUIC | 20 | 95% | 8.5 | failed | failed | 59% | failed; 17.1 |
+
+Only the fourth run was valid. The first guess at a group's cost came from two groups on five cores, and was a third too low for a full machine. Late timers alone would have passed the first run,
+whose downloads were a third slower than the second's, so the share of busy cores is the test that matters. In the second the host also kept the cores waiting, for 5% of their time.
+Each group has since been given a tenth more, which has not been measured. Nor do we know how much load still costs below 85%.
+
+The surprise is those who lose UDP during their visit: 33% and 43% of their fetches failed, against 2% where it was blocked from the start. The cause is not traced.
