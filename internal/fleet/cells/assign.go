@@ -53,8 +53,9 @@ type round struct {
 	adrift  []Account        // those that need a lifeline, the lowest hazard first
 	refused []Account        // those of them that got none
 	free    []Address
-	exposed []Address // they would be free, but a revoked account knows them
-	loads   []load    // of the cells that have members
+	exposed []Address        // they would be free, but a revoked account knows them
+	known   map[Address]bool // by revoked accounts
+	loads   []load           // of the cells that have members
 }
 
 // Supply is how many more addresses could be had now.
@@ -92,9 +93,9 @@ func (t *Table) Assign(now Time, supply Supply) (wanted int) {
 			wanted, r.queues[n] = wanted+1, r.queues[n][size:]
 		case n < redundant && r.makeRoom(&r.exposed, wanted, supply):
 			wanted, r.queues[n] = wanted+1, r.queues[n][size:]
-		case n < redundant && len(r.exposed) > 0: // one that cannot be replaced is better than none
+		case n < redundant && r.acceptsExposed(n): // one that cannot be replaced is better than none
 			r.free, r.exposed = append(r.free, r.exposed[0]), r.exposed[1:]
-		case len(r.free) > 0 || !r.merge(horizon*worth[n]*float64(size)/float64(1+2*r.queues[n][0].hazard)):
+		case r.hasUnused(n) || !r.merge(horizon*worth[n]*float64(size)/float64(1+2*r.queues[n][0].hazard)):
 			if r.squeeze(n, supply); len(r.open()) == 1 { // so no merge will ever free one
 				for _, w := range r.queues[n] {
 					r.share(w.account)
@@ -128,7 +129,7 @@ func (r *round) survey() {
 		return cmp.Or(cmp.Compare(r.state.Accounts[a].Strikes, r.state.Accounts[b].Strikes), cmp.Compare(hazards[a], hazards[b]))
 	})
 	r.sortQueues()
-	known := r.knownToRevoked()
+	r.known = r.knownToRevoked()
 	for _, addr := range r.open() {
 		c := &r.state.Cells[addr]
 		l := load{addr: addr, onTrial: c.Reached < c.Given+r.config.Probation/4}
@@ -136,10 +137,8 @@ func (r *round) survey() {
 			l.size, l.mass, l.class = l.size+1, l.mass+float64(hazards[a]), max(l.class, r.state.Accounts[a].Class)
 		}
 		switch {
-		case l.size == 0 && known[addr]:
-			r.exposed = append(r.exposed, addr)
 		case l.size == 0:
-			r.free = append(r.free, addr)
+			r.release(addr)
 		case !r.Private(r.now, addr):
 			r.loads = append(r.loads, l)
 		}
@@ -220,7 +219,7 @@ func (r *round) fill(n need, size int) bool {
 	for i, addr := range r.free {
 		queue, placed := r.queues[n], 0
 		for j := 0; j < len(queue) && placed < size && queue[j].hazard <= 2*queue[size-1].hazard; j++ {
-			if a := queue[j].account; r.fits(a, r.state.Cells[addr].Relay) {
+			if a := queue[j].account; r.fits(a, r.state.Cells[addr].Relay) && !r.keptFrom(a, addr) {
 				if n < redundant {
 					r.state.Accounts[a].Since = r.now
 				}

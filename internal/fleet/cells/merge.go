@@ -29,6 +29,9 @@ func (r *round) costWith(a, b *load) float64 {
 	if a == b || a.size == 0 || b.size == 0 || a.size+b.size > r.config.Capacity || a.class != b.class {
 		return math.Inf(1)
 	}
+	if a.class == Newcomer && (r.known[a.addr] || r.known[b.addr]) {
+		return math.Inf(1)
+	}
 	// That would spoil both tests, and free an address that an informer may be about to burn.
 	if (a.onTrial || b.onTrial) && a.mass+b.mass > trialMass {
 		return math.Inf(1)
@@ -109,7 +112,8 @@ func (r *round) merge(worthIt float64) bool {
 				r.join(a, to.addr)
 			}
 		}
-		r.state.Cells[from.addr].members, r.free = nil, append(r.free, from.addr)
+		r.state.Cells[from.addr].members = nil
+		r.release(from.addr)
 		to.size, to.mass, to.onTrial = len(r.Members(to.addr)), to.mass+from.mass, to.onTrial || from.onTrial
 		return true
 	}
@@ -126,6 +130,9 @@ func (r *round) share(a Account) {
 	var best *load
 	for i := range r.loads {
 		l := &r.loads[i]
+		if r.keptFrom(a, l.addr) {
+			continue
+		}
 		if l.size > 0 && l.size < r.config.Capacity && l.class >= s.Class && r.works(l.addr) && (best == nil || cmp.Or(cmp.Compare(l.class, best.class), l.size-best.size) < 0) {
 			best = l
 		}
@@ -154,6 +161,9 @@ func (r *round) squeeze(n need, supply Supply) {
 	for queue := r.queues[n]; len(trials) > 0; {
 		trials = slices.DeleteFunc(trials, func(l *load) (full bool) {
 			if len(queue) == 0 || queue[0].hazard >= 1 || l.mass+float64(queue[0].hazard) > squeezedMass || l.size >= r.config.Capacity {
+				return true
+			}
+			if r.keptFrom(queue[0].account, l.addr) {
 				return true
 			}
 			r.state.Accounts[queue[0].account].Since = r.now

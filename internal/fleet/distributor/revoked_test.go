@@ -2,6 +2,7 @@ package distributor
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -61,8 +62,28 @@ func TestANewcomerIsNotGivenARevokedAccountsAddress(t *testing.T) {
 	}
 }
 
-func TestARevokedAccountsAddressIsBetterThanNone(t *testing.T) {
-	replaceAccount(t, func(w *world) { w.relays[0].next = 255 }) // it has no more spares
+func TestANewcomerWaitsForAnAddressThatNoRevokedAccountKnows(t *testing.T) {
+	for _, staying := range []int{0, 1} { // the address is left empty, or goes on serving its cell
+		w := newWorldOf(t, 1, size{0, 1, 2})
+		w.enrolInTurn(2 + staying) // the first counts as older, and has an address of its own
+		known, next := w.users[1].list.Addresses[0].Addr, w.relays[0].next
+		w.relays[0].next = 255 // it has no more spares
+		w.users = slices.Delete(w.users, 1, 2)
+		w.introduce()
+		w.run(time.Minute)
+		newcomer := &user{id: 9}
+		w.users = append(w.users, newcomer)
+		w.introduce()
+		w.run(4 * time.Minute)
+		if list := w.mirror(newcomer); len(list.Addresses) > 0 {
+			t.Fatalf("with %d staying, it is given %v", staying, list.Addresses[0].Addr)
+		}
+		w.relays[0].next, w.relays[0].slots = next, 3
+		w.run(4 * time.Minute)
+		if list := w.mirror(newcomer); len(list.Addresses) == 0 || list.Addresses[0].Addr == known {
+			t.Errorf("with %d staying and a new spare, it has %v", staying, list.Addresses)
+		}
+	}
 }
 
 func TestAnExpiryCostsNoAddress(t *testing.T) {
