@@ -186,7 +186,8 @@ func (x *Exit) loopConfig() loop.Config {
 }
 
 func (x *Exit) listen() (err error) {
-	node, sockets := x.node, x.cfg.Process.Sockets()
+	node, sockets := new(*x.node), x.cfg.Process.Sockets()
+	node.Identity = node.WithFamiliar(x.isFamiliar)
 	if err := statefile.MakeDir(x.cfg.StateDir); err != nil {
 		return err
 	}

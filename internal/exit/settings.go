@@ -114,6 +114,15 @@ func (x *Exit) attach(rules firewall.Rules) error {
 	return nil
 }
 
+// isFamiliar reports whether an address is one of the network's own. Only a relay's trunk shows where it sends from, if its records do not.
+func (x *Exit) isFamiliar(from netip.Addr) bool {
+	<-x.started
+	if x.ctx.Err() != nil {
+		return false
+	}
+	return x.trunks.HasTrunkFrom(from) || firewall.Familiar(&x.current().Settings, x.fleet.Records()).Admits(from)
+}
+
 // listeningTime is long enough for any running exit to have called.
 const listeningTime = 10 * time.Second
 

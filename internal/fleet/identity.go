@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"net/netip"
 	"slices"
 	"time"
 )
@@ -35,6 +36,8 @@ type Identity struct {
 
 	leaf  tls.Certificate
 	roots *x509.CertPool
+	// familiar is as in WithFamiliar, or nil.
+	familiar func(netip.Addr) bool
 }
 
 // DeriveKey returns the key for one use of a random seed.
@@ -147,10 +150,10 @@ func (id *Identity) ServerTLS(roles ...Role) *tls.Config {
 		ClientAuth:             tls.RequireAndVerifyClientCert,
 		ClientCAs:              id.roots,
 		SessionTicketsDisabled: true,
-		// The certificate says what this is, so a scanner of all addresses gets none.
+		// The certificate says what this is, so a stranger gets none, and cannot tell a right name from a wrong one.
 		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
-			if hello.ServerName != tlsName(id.Role, id.ID) {
-				return nil, errors.New("the peer asked for another server")
+			if hello.ServerName != tlsName(id.Role, id.ID) || !id.knows(hello) {
+				return nil, errors.New("the peer is a stranger, or asked for another server")
 			}
 			return &id.leaf, nil
 		},
@@ -170,6 +173,7 @@ func (id *Identity) ClientTLS(exit NodeID) *tls.Config {
 		Certificates: []tls.Certificate{id.leaf},
 		RootCAs:      id.roots,
 		ServerName:   tlsName(RoleExit, exit),
+		NextProtos:   []string{id.knock(exit)},
 	}
 }
 

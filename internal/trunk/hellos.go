@@ -65,6 +65,16 @@ func (l *Listener) Expect(relays []netip.Addr) { l.hellos.expect(relays) }
 // Expects reports whether a Hello from an address would wait with the relays'.
 func (l *Listener) Expects(from netip.Addr) bool { return l.hellos.expects(from) }
 
+// HasTrunkFrom reports whether some relay's trunk comes from an address.
+func (l *Listener) HasTrunkFrom(ip netip.Addr) bool {
+	for _, c := range *l.current.Load() {
+		if c.addr.Addr().Unmap() == ip {
+			return true
+		}
+	}
+	return false
+}
+
 // Report describes the queue of handshakes that has dropped more.
 func (l *Listener) Report() share.Report {
 	relays, strangers := l.hellos.relays.Report(), l.hellos.strangers.Report()

@@ -75,3 +75,43 @@ func For(exit netip.Addr, s *nodefile.Settings, records *ledger.Ledger) (rules R
 	}
 	return rules
 }
+
+// Operators returns the ranges from which an exit admits the operator. It is nil if the exit admits all.
+func Operators(s *nodefile.Settings) Rule {
+	if !s.Firewall || len(s.OperatorFrom) == 0 {
+		return nil
+	}
+	return s.OperatorFrom
+}
+
+// Covers reports whether r admits every address of a range.
+func (r Rule) Covers(sources netip.Prefix) bool {
+	return r == nil || slices.ContainsFunc(r, func(p netip.Prefix) bool { return p.Bits() <= sources.Bits() && p.Contains(sources.Addr()) })
+}
+
+// Admits reports whether r admits an address.
+func (r Rule) Admits(source netip.Addr) bool {
+	return r.Covers(only(source))
+}
+
+// Familiar returns the addresses of the nodes in service and of the operators, as far as the records have them.
+func Familiar(s *nodefile.Settings, records *ledger.Ledger) Rule {
+	familiar := slices.Concat(Localhost, s.OperatorFrom)
+	for _, r := range records.AllSettings() {
+		if !records.Retired(r.Settings.Node) {
+			familiar = append(familiar, r.Settings.Sources.Ranges...)
+		}
+	}
+	for _, r := range records.Nodes() {
+		switch {
+		case r.State == fleet.Retired:
+		case r.Exit != nil:
+			familiar = append(familiar, only(r.Exit.Addr.Addr()))
+		default:
+			familiar = append(familiar, only(r.Relay.Addr.Addr()))
+		}
+	}
+	return familiar
+}
+
+func only(ip netip.Addr) netip.Prefix { return netip.PrefixFrom(ip, ip.BitLen()) }

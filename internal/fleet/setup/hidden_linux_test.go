@@ -1,26 +1,74 @@
 package setup_test
 
 import (
+	"crypto/tls"
+	"fmt"
+	"net"
+	"path/filepath"
 	"testing"
+	"time"
 
 	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/lab/testbed/bedtest"
 )
 
-func TestAServerThatWasDownShowsAStrangerNoControlPort(t *testing.T) {
-	testkit.KnownIssue(t, `^a stranger reached`, "if a machine's exits start together and no exit elsewhere answers, their control ports are open to all for 10 s")
+// showsCertificate reports whether a port does to a caller that knows how exits are named, and has no key.
+func (w *world) showsCertificate(from, to string) (shown bool) {
+	const mostNodes = 9
+	for id := 1; id <= mostNodes; id++ {
+		config := &tls.Config{ServerName: fmt.Sprintf("exit-%d.larchway.invalid", id), InsecureSkipVerify: true}
+		config.VerifyConnection = func(tls.ConnectionState) error {
+			shown = true
+			return nil
+		}
+		var conn net.Conn
+		err := w.desk.Do(func() (err error) {
+			conn, err = (&net.Dialer{Timeout: time.Second, LocalAddr: &net.TCPAddr{IP: net.ParseIP(from)}}).Dial("tcp", to)
+			return err
+		})
+		if err != nil {
+			return shown
+		}
+		_ = tls.Client(conn, config).HandshakeContext(w.Context())
+		conn.Close()
+	}
+	return shown
+}
+
+// Its control port is open to all for a moment, so that exits which were added meanwhile can call.
+func TestAServerThatWasDownShowsAStrangerNoCertificate(t *testing.T) {
+	const stranger = "11.22.2.1"
 	w := newWorld(t)
 	w.addServer(1, false)
 	w.addServer(2, false)
 	w.setUp("ada@" + first)
 	w.setUp("ada@" + second)
-	control, seen := w.controlPort(second), false
+	control := w.controlPort(second)
 	w.replaceFirst("relay@r2", "exit@e3", "exit@e4")
 	testkit.Eventually(t, "it calls the third server", func() bool {
 		calls := w.callsThird()
-		seen = seen || w.reaches("11.22.2.1", control)
+		if w.showsCertificate(stranger, control) {
+			t.Fatal("a stranger was shown the certificate")
+		}
 		return calls
 	})
-	if seen {
-		t.Error("a stranger reached its control port")
+	if !w.showsCertificate(site, control) {
+		t.Error("a program of the fourth release, at the operator's address, is shown none")
+	}
+}
+
+// The port stays open to that address, so that the retired exit can hear of its retirement.
+func TestTheNextOwnerOfARetiredExitsAddressIsShownNoCertificate(t *testing.T) {
+	const former = "11.22.1.1"
+	w := newWorld(t)
+	w.addServer(1, false)
+	w.setUp("ada@" + first)
+	control, folder := w.controlPort(first), filepath.Join(w.folder, "larchway-net")
+	w.must(bedtest.Binary(t), "node", "add", folder, "--role", "exit", "--name", "old", "--addr", former+":17000", "--out", filepath.Join(w.folder, "old.toml"))
+	testkit.Eventually(t, "an exit of the fourth release could call from there", func() bool { return w.showsCertificate(former, control) })
+	w.must(bedtest.Binary(t), "node", "retire", folder, "--name", "old")
+	testkit.Eventually(t, "the address is a stranger's", func() bool { return !w.showsCertificate(former, control) })
+	if !w.reaches(former, control) {
+		t.Error("the retired exit could not call")
 	}
 }

@@ -1,0 +1,43 @@
+package fleet
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"crypto/tls"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"net/netip"
+	"time"
+)
+
+// In TLS the server shows its certificate first, and an exit's names the product. So a caller must knock: its
+// hello offers one protocol (ALPN), whose name only those can work out who know the authority's key. Every
+// node's file has that key, and a scanner does not. A knock admits nobody, since the caller's certificate follows.
+func (id *Identity) knock(exit NodeID) string {
+	mac := hmac.New(sha256.New, id.Authority[:])
+	mac.Write(binary.BigEndian.AppendUint16([]byte("larchway knock"), exit))
+	return hex.EncodeToString(mac.Sum(nil)[:16])
+}
+
+// WithFamiliar returns a copy of id whose servers ask no knock of callers at some addresses.
+// Nodes of the fourth release do not knock, and a network is upgraded one node at a time.
+func (id *Identity) WithFamiliar(familiar func(netip.Addr) bool) *Identity {
+	with := *id
+	with.familiar = familiar
+	return &with
+}
+
+// knows reports whether the sender of a hello may see the certificate.
+func (id *Identity) knows(hello *tls.ClientHelloInfo) bool {
+	protocols := hello.SupportedProtos
+	if len(protocols) == 1 && hmac.Equal([]byte(protocols[0]), []byte(id.knock(id.ID))) {
+		return true
+	}
+	// The operator's pass takes the knock's place. A direct call must not depend on the clocks.
+	if _, err := id.VerifyPass(protocols, id.ID, time.Now()); err == nil || errors.Is(err, ErrPassTime) {
+		return true
+	}
+	from, err := netip.ParseAddrPort(hello.Conn.RemoteAddr().String())
+	return err == nil && id.familiar != nil && id.familiar(from.Addr().Unmap())
+}
