@@ -18,6 +18,7 @@ import (
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/fleet/directory"
+	"larchway.example/larchway/internal/fleet/firewall"
 	"larchway.example/larchway/internal/fleet/kit"
 	"larchway.example/larchway/internal/fleet/nodefile"
 )
@@ -147,6 +148,9 @@ func (s *nodeSet) change(cmd *cobra.Command, a *authority.Authority) error {
 	}
 	if machine := file.Machine(); len(machine) > 0 && file.Addr().Addr() != p.node.Addr.Addr() && !cmd.Flags().Changed("machine") {
 		fmt.Fprintf(w, "%s still logs in to %s for %s. If that is not its machine now, give --machine again, or --machine '' for none.\n", kit.Script, machine[0], s.name)
+	}
+	for _, warning := range kit.LockoutWarnings(s.name, firewall.Operators(p.node.Settings), firewall.Operators(&file.Settings)) {
+		fmt.Fprintln(w, "Warning:", warning)
 	}
 	warnOfOpenPorts(cmd, a)
 	return nil

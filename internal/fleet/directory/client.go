@@ -23,6 +23,9 @@ const (
 	idleTimeout = 30 * time.Second
 )
 
+// ErrNoAnswer ends a call that was neither answered nor refused in time.
+var ErrNoAnswer = errors.New("no answer")
+
 var errUnknownCall = errors.New("the exit does not know the call, and may be of an earlier release")
 
 // Dialer returns a dialer that sends from source, unless source is not an
@@ -61,7 +64,7 @@ func NewClient(id *fleet.Identity, source netip.Addr, exit fleet.Exit) *Client {
 func (c *Client) Close() { c.transport.CloseIdleConnections() }
 
 func call[Out any](ctx context.Context, c *Client, timeout time.Duration, path string, in any) (out Out, err error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("no answer within %s", timeout))
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("%w within %s", ErrNoAnswer, timeout))
 	defer cancel()
 	body, err := encode(in)
 	if err != nil {

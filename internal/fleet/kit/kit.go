@@ -48,8 +48,12 @@ func Write(dir string, a *authority.Authority, operators *[]netip.Prefix) (warni
 			warnings = append(warnings, fmt.Sprintf("the file of %s is not written, since another copy of the folder may have changed its settings. "+
 				"Copy it from its server to %s, and run this again.", n.Name, dir))
 		default:
+			before := firewall.Operators(n.Settings)
 			if err := signEdits(a, n, NodeFile(dir, n.Name), operators); err != nil {
 				return warnings, err
+			}
+			if history := a.History(n.ID); before != nil { // a first firewall is meant to narrow
+				warnings = append(warnings, LockoutWarnings(n.Name, before, firewall.Operators(history[len(history)-1].Settings))...)
 			}
 		}
 		listed = append(listed, n)
@@ -120,6 +124,24 @@ func Operators(a *authority.Authority) (ranges []netip.Prefix) {
 	}
 	slices.SortFunc(ranges, netip.Prefix.Compare)
 	return slices.Compact(ranges)
+}
+
+// LockoutWarnings tells of the operators whom an exit admitted before a change, and does not after it.
+func LockoutWarnings(exit string, before, after firewall.Rule) []string {
+	var dropped []string
+	for _, sources := range before {
+		if !after.Covers(sources) {
+			dropped = append(dropped, sources.String())
+		}
+	}
+	if before == nil && after != nil {
+		dropped = []string{"other addresses"}
+	}
+	if dropped == nil {
+		return nil
+	}
+	return []string{fmt.Sprintf("%s no longer admits %s, since operator-from is the whole list and is now %v. "+
+		"If this computer's address is not in that, it is shut out: give the list again with your own address in it.", exit, strings.Join(dropped, ", "), after)}
 }
 
 // FirewallWarnings names the nodes for whose sake some exit leaves a port open.

@@ -11,13 +11,13 @@ import (
 
 // CanDrain reports whether an exit answers, and another would take its sessions.
 func (s Survey) CanDrain(name string) bool {
-	return slices.ContainsFunc(s.Exits, func(e ExitState) bool { return e.Name == name && e.Health != HealthDown }) &&
-		slices.ContainsFunc(s.Exits, func(e ExitState) bool { return e.Name != name && e.Health != HealthDown && !e.Load.Draining })
+	return slices.ContainsFunc(s.Exits, func(e ExitState) bool { return e.Name == name && e.answered() }) &&
+		slices.ContainsFunc(s.Exits, func(e ExitState) bool { return e.Name != name && e.answered() && !e.Load.Draining })
 }
 
 // AnswersBesides reports whether any exit but one answers.
 func (s Survey) AnswersBesides(name string) bool {
-	return slices.ContainsFunc(s.Exits, func(e ExitState) bool { return e.Name != name && e.Health != HealthDown })
+	return slices.ContainsFunc(s.Exits, func(e ExitState) bool { return e.Name != name && e.answered() })
 }
 
 // AwaitDrained returns once an exit says that it is draining and has no session.

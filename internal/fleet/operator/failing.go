@@ -13,7 +13,7 @@ import (
 // SettledSurvey is Survey, repeated while some relay is unknown and some exit has not run for long enough to have heard it.
 func (o *Operator) SettledSurvey(ctx context.Context) Survey {
 	young := func(e ExitState) bool {
-		return e.Health != HealthDown && time.Duration(e.UptimeSeconds)*time.Second < relaySilence
+		return e.answered() && time.Duration(e.UptimeSeconds)*time.Second < relaySilence
 	}
 	for end := time.Now().Add(relaySilence); ; {
 		late, s := time.Now().After(end), o.Survey(ctx)

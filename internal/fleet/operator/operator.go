@@ -74,7 +74,7 @@ func (o *Operator) askExits(ask func(i int, c *directory.Client) error) []error 
 		wg.Go(func() {
 			c := directory.NewClient(o.identity, netip.Addr{}, *o.exits[i].Record.Exit)
 			defer c.Close()
-			errs[i] = ask(i, c)
+			errs[i] = explain(o.exits[i], ask(i, c))
 		})
 	}
 	wg.Wait()

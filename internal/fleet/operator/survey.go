@@ -24,7 +24,7 @@ const (
 const (
 	HealthOK         = "ok"
 	HealthDown       = "down"        // an exit did not answer, or no exit has heard a relay
-	HealthUnknown    = "unknown"     // a relay that may be reporting only to exits that did not answer, or have just started
+	HealthUnknown    = "unknown"     // an exit that may have shut us out, or a relay that may be reporting only to exits that did not answer or have just started
 	HealthConnecting = "connecting"  // a node that has had no trunk for a moment
 	HealthCutOff     = "cut-off"     // a node with no trunk
 	HealthBehind     = "behind"      // a relay that cannot serve its latest record
@@ -75,7 +75,7 @@ type NodeState struct {
 type ExitState struct {
 	NodeState
 	Zone          string   `json:"zone"`
-	Error         string   `json:"error,omitempty"` // why it counts as down
+	Error         string   `json:"error,omitempty"` // why it did not answer
 	UptimeSeconds int64    `json:"uptime_seconds"`
 	CannotSee     []string `json:"cannot_see,omitempty"` // exits that answer the operator but not it
 	InSync        bool     `json:"in_sync"`              // its records are the folder's; to a monitor, those of every other exit
@@ -117,7 +117,7 @@ func (o *Operator) Survey(ctx context.Context) Survey {
 	ages := o.learnMoves(statuses)
 	s := Survey{Version: surveyVersion, Time: time.Now().UTC(), Exits: []ExitState{}, Relays: []RelayState{}}
 	for i := range o.exits {
-		s.Exits = append(s.Exits, o.exitState(i, statuses[i], errs))
+		s.Exits = append(s.Exits, o.exitState(i, statuses, errs))
 		if errs[i] == nil {
 			s.Answered++
 			s.Head = max(s.Head, statuses[i].Log.Head)
@@ -146,7 +146,7 @@ func (o *Operator) Survey(ctx context.Context) Survey {
 // markTrunklessExits finds those that no relay reaches, though some relay reaches another.
 func (s Survey) markTrunklessExits() {
 	relayWorks := slices.ContainsFunc(s.Relays, func(r RelayState) bool { return r.Health == HealthOK })
-	if !relayWorks || !slices.ContainsFunc(s.Exits, func(e ExitState) bool { return e.Health != HealthDown && !e.Load.Trunkless }) {
+	if !relayWorks || !slices.ContainsFunc(s.Exits, func(e ExitState) bool { return e.answered() && !e.Load.Trunkless }) {
 		return
 	}
 	for i, e := range s.Exits {
@@ -181,11 +181,11 @@ func nodeState(n *authority.Node, load directory.Load) NodeState {
 	return s
 }
 
-func (o *Operator) exitState(i int, status directory.Status, errs []error) ExitState {
-	n := o.exits[i]
+func (o *Operator) exitState(i int, statuses []directory.Status, errs []error) ExitState {
+	n, status := o.exits[i], statuses[i]
 	s := ExitState{NodeState: nodeState(n, status.Load), Zone: n.Zone}
 	if errs[i] != nil {
-		s.Health, s.Error = HealthDown, errs[i].Error()
+		s.Health, s.Error = o.healthOfUnanswering(i, statuses, errs), errs[i].Error()
 		return s
 	}
 	if !status.CaughtUp {
@@ -210,13 +210,13 @@ func (o *Operator) compareRecords(exits []ExitState, statuses []directory.Status
 		}
 	}
 	for i, e := range exits {
-		if e.Health != HealthDown && o.log == nil {
+		if e.answered() && o.log == nil {
 			sums[statuses[i].Log.Sum] = true
 		}
 	}
 	for i, e := range exits {
 		log := statuses[i].Log
-		exits[i].InSync = e.Health != HealthDown && len(sums) == 1 && sums[log.Sum] && (o.log == nil || log.Unlogged == 0)
+		exits[i].InSync = e.answered() && len(sums) == 1 && sums[log.Sum] && (o.log == nil || log.Unlogged == 0)
 	}
 }
 
@@ -224,7 +224,7 @@ func (o *Operator) compareRecords(exits []ExitState, statuses []directory.Status
 // they run but did not answer, or have not run for long enough to have heard it.
 func (o *Operator) blindExits(statuses []directory.Status, errs []error) (blind int) {
 	for i, n := range o.exits {
-		seen := slices.ContainsFunc(statuses, func(s directory.Status) bool { return slices.Contains(s.Sees, n.ID) })
+		seen := isSeen(n, statuses)
 		if errs[i] != nil && seen || errs[i] == nil && statuses[i].Uptime < relaySilence {
 			blind++
 		}

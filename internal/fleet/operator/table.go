@@ -19,7 +19,7 @@ func (s Survey) String() string {
 	fmt.Fprintln(t, "EXIT\tADDRESS\tZONE\tHEALTH\tSESSIONS\tMBIT/S\tMEMORY\tFULL\tUPTIME\tVERSION")
 	for _, e := range s.Exits {
 		load := "-\t-\t-\t-\t-"
-		if e.Health != HealthDown {
+		if e.answered() {
 			load = fmt.Sprintf("%d\t%.1f\t%s\t%.0f%%\t%s", e.Load.Sessions, float64(e.Load.BitsPerSecond)/1e6,
 				humanize.IBytes(uint64(max(e.Load.MemoryBytes, 0))), 100*e.Load.Fullness, time.Duration(e.UptimeSeconds)*time.Second)
 		}
