@@ -58,7 +58,7 @@ for another server adds that to the network, and clients learn of it by themselv
 	f := cmd.Flags()
 	f.StringVar(&r.net, "net", filepath.Join(home, "larchway-net"), "the network's `folder`, which is made if it is missing")
 	f.StringVar(&r.account, "name", "first", "the account whose invite is printed; it is made if it is missing, though an upgrade makes only one that you name")
-	f.StringVar(&r.addr, "addr", "", "the server's public `ip` (default: the one that ssh calls)")
+	f.StringVar(&r.addr, "addr", "", "the server's public `ip` (default: the one that you typed, or else its IPv4 address)")
 	f.Uint16Var(&r.Port, "port", 443, "a new relay's port")
 	f.BoolVar(&r.RelayOnly, "relay-only", false, "add no exits, so that no site learns this server's address")
 	f.StringVarP(&r.identity, "identity", "i", "", "the `file` of your ssh key, if ssh does not find it")
@@ -96,8 +96,11 @@ func (r *setupRun) run(cmd *cobra.Command, args []string) (err error) {
 	if err != nil {
 		return err
 	}
-	cmd.SetContext(r.server.WithLogin(cmd.Context()))
 	return r.call(cmd, onFolder(new(cobra.Command), func(cmd *cobra.Command) error {
+		if err := inFolder(cmd, r.recognise); err != nil {
+			return err
+		}
+		cmd.SetContext(r.server.WithLogin(cmd.Context()))
 		if err := r.start(cmd, program); err != nil {
 			return err
 		}
@@ -106,7 +109,9 @@ func (r *setupRun) run(cmd *cobra.Command, args []string) (err error) {
 			return cmd.Context().Err()
 		} else if err := r.report(cmd, invited); err != nil {
 			return err
-		} else if err := r.warnOfFaults(cmd); err != nil || failure == nil {
+		}
+		r.checkRelays(cmd)
+		if err := r.warnOfFaults(cmd); err != nil || failure == nil {
 			return err
 		} else if !r.upgrade {
 			return fmt.Errorf("the server is set up, but there is no invite: %w", failure)
@@ -212,10 +217,20 @@ func (r *setupRun) admitOperator(cmd *cobra.Command) error {
 	return r.server.Start(r.nodes)
 }
 
+func (r *setupRun) kitDir() string { return filepath.Join(r.net, "servers") }
+
+// recognise finds the nodes that the server has already, and takes their address for its own.
+func (r *setupRun) recognise(_ *cobra.Command, a *authority.Authority) error {
+	if err := r.server.Recover(a, r.kitDir()); err != nil {
+		return err
+	}
+	r.server.KeepChoice(a)
+	return nil
+}
+
 // sign also tells the exits that run, whose firewalls must admit the new nodes.
 func (r *setupRun) sign(cmd *cobra.Command) error {
-	kitDir := filepath.Join(r.net, "servers")
-	if err := inFolder(cmd, func(_ *cobra.Command, a *authority.Authority) error { return r.server.Recover(a, kitDir) }); err != nil {
+	if err := inFolder(cmd, func(_ *cobra.Command, a *authority.Authority) error { return r.server.Recover(a, r.kitDir()) }); err != nil {
 		return err
 	}
 	contact, err := catchUp(cmd)
@@ -245,7 +260,7 @@ func (r *setupRun) sign(cmd *cobra.Command) error {
 				`that has exits. If those are gone for good, end their nodes with "larchway node retire --offline"`)
 		}
 		var warnings []string
-		r.nodes, warnings, err = r.server.Sign(a, r.Wishes, kitDir)
+		r.nodes, warnings, err = r.server.Sign(a, r.Wishes, r.kitDir())
 		for _, warning := range warnings {
 			fmt.Fprintln(cmd.ErrOrStderr(), "Warning:", warning)
 		}
@@ -329,14 +344,13 @@ func (r *setupRun) report(cmd *cobra.Command, invited bool) error {
 	fmt.Fprintf(w, "The server at %s runs:\n", r.server.Addr)
 	var ports []netip.AddrPort
 	for _, n := range r.nodes {
-		port := n.Addr.Port()
 		if n.Role == fleet.RoleRelay {
-			fmt.Fprintf(w, "  the relay %s on port %d, TCP and UDP, for everyone\n", n.Name, port)
-		} else {
-			port = fleet.DirectoryAddr(n.Addr).Port()
-			fmt.Fprintf(w, "  the exit %s on ports %d to %d, TCP and UDP, for your other servers and you\n", n.Name, n.Addr.Port(), port)
+			fmt.Fprintf(w, "  the relay %s on port %d, TCP and UDP, for everyone\n", n.Name, n.Addr.Port())
+			continue
 		}
-		ports = append(ports, netip.AddrPortFrom(n.Addr.Addr(), port))
+		control := fleet.DirectoryAddr(n.Addr)
+		fmt.Fprintf(w, "  the exit %s on ports %d to %d, TCP and UDP, for your other servers and you\n", n.Name, n.Addr.Port(), control.Port())
+		ports = append(ports, control)
 	}
 	closed := r.server.CheckPorts(cmd.Context(), ports)
 	return inFolder(cmd, func(_ *cobra.Command, a *authority.Authority) error {
@@ -351,10 +365,30 @@ func (r *setupRun) report(cmd *cobra.Command, invited bool) error {
 		}
 		fmt.Fprintf(w, "For another invite: larchway user add %s --name NAME --qr\n", shellWord(r.net))
 		if closed != nil {
-			fmt.Fprintf(w, "\nWarning: this computer cannot reach all of those ports. Open them in your provider's firewall and in the server's own, such as ufw.\n%v\n", closed)
+			fmt.Fprintf(w, "\nWarning: this computer cannot reach all of the exits' ports. Open them in your provider's firewall and in the server's own, such as ufw.\n%v\n", closed)
 		}
 		return nil
 	})
+}
+
+// checkRelays says whether a user could get in.
+func (r *setupRun) checkRelays(cmd *cobra.Command) {
+	w := cmd.ErrOrStderr()
+	for _, n := range r.nodes {
+		if n.Role != fleet.RoleRelay {
+			continue
+		}
+		switch err := r.server.CheckLogins(cmd.Context(), n.Record.Relay); {
+		case err == nil:
+			fmt.Fprintf(w, "This computer has logged in to %s as a user would, with each kind of carrier.\n", n.Name)
+		case errors.Is(err, setup.ErrUnchecked):
+			fmt.Fprintf(w, "Try the invite yourself: %v.\n", err)
+		default:
+			fmt.Fprintf(w, "\nWarning: this computer cannot reach %s as a user would. Unless your own network blocks it, users cannot either.\n%v\n"+
+				"Open the port in your provider's firewall and in the server's own, such as ufw. "+
+				"See that no rule there forwards it to another program, as those of Docker and Kubernetes can.\n", n.Name, err)
+		}
+	}
 }
 
 // warnOfFaults tells of nodes that ail, and of what the server's exits could not put into effect, such as their firewall.

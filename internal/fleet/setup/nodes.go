@@ -14,6 +14,7 @@ import (
 	"larchway.example/larchway/internal/base/statefile"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
+	"larchway.example/larchway/internal/fleet/firewall"
 	"larchway.example/larchway/internal/fleet/kit"
 	"larchway.example/larchway/internal/fleet/nodefile"
 )
@@ -129,11 +130,18 @@ func (s *Server) Sign(a *authority.Authority, w Wishes, dir string) (nodes []Nod
 // operators returns the ranges from which exits are to admit the operator, or nil if they are to stay as they are.
 func (s *Server) operators(a *authority.Authority) *[]netip.Prefix {
 	from, ranges := s.operator, kit.Operators(a)
-	admitted := slices.ContainsFunc(ranges, func(p netip.Prefix) bool { return p.Contains(from) })
-	if admitted || !from.IsValid() || len(ranges) == 0 && len(a.ExitRecords()) > 0 {
+	shutsOut := func(n *authority.Node) bool { return !firewall.Operators(n.Settings).Admits(from) }
+	admitted := len(a.ExitRecords()) > 0 && !slices.ContainsFunc(a.InService(), shutsOut)
+	if admitted || !from.IsValid() {
 		return nil
 	}
-	return new(append(ranges, netip.PrefixFrom(from, from.BitLen())))
+	if len(ranges) == 0 && len(a.ExitRecords()) > 0 {
+		return nil // some exit admits everybody, which one list for them all would end
+	}
+	if len(ranges) == 0 || !firewall.Rule(ranges).Admits(from) {
+		ranges = append(ranges, netip.PrefixFrom(from, from.BitLen()))
+	}
+	return &ranges
 }
 
 func (s *Server) newNode(a *authority.Authority, role fleet.Role, port uint16, operators *[]netip.Prefix) authority.NodeSpec {

@@ -2,7 +2,6 @@ package setup
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -11,9 +10,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
-
-	"golang.org/x/net/proxy"
 
 	"larchway.example/larchway/internal/fleet/directory"
 )
@@ -73,9 +69,11 @@ type Server struct {
 	indirect bool
 	// operator is where this computer's calls come from, as the server sees them.
 	operator netip.Addr
+	// choices are the addresses from which Addr was taken, unless the operator gave it.
+	choices []netip.Addr
 }
 
-// Open logs in, and changes nothing. If addr is zero, the server's public address is the one that ssh called.
+// Open logs in, and changes nothing. If addr is zero, it chooses one of the server's public addresses.
 func Open(ctx context.Context, t Target, addr netip.Addr) (*Server, error) {
 	args, err := t.args()
 	if err != nil {
@@ -94,7 +92,7 @@ func Open(ctx context.Context, t Target, addr netip.Addr) (*Server, error) {
 	}
 	described, err := s.run(describe)
 	if s.facts = parseFacts(described); err == nil && !addr.IsValid() {
-		s.Addr, err = s.publicAddr(ctx, config.at("hostname", 0))
+		err = s.chooseAddr(ctx, config.at("hostname", 0))
 	}
 	if err != nil {
 		s.Close()
@@ -106,26 +104,6 @@ func Open(ctx context.Context, t Target, addr netip.Addr) (*Server, error) {
 
 // Close logs out.
 func (s *Server) Close() { s.close() }
-
-var carrierNAT = netip.MustParsePrefix("100.64.0.0/10")
-
-func isPublic(ip netip.Addr) bool {
-	return ip.IsGlobalUnicast() && !ip.IsPrivate() && !carrierNAT.Contains(ip)
-}
-
-func (s *Server) publicAddr(ctx context.Context, host string) (netip.Addr, error) {
-	called, _ := netip.ParseAddr(host)
-	answering := s.facts.addrAt("connection", 2)
-	candidates := []netip.Addr{called, answering}
-	if !isPublic(answering) && !s.indirect {
-		found, _ := net.DefaultResolver.LookupNetIP(ctx, "ip4", host)
-		candidates = append(candidates, found...)
-	}
-	if i := slices.IndexFunc(candidates, func(ip netip.Addr) bool { return isPublic(ip.Unmap()) }); i >= 0 {
-		return candidates[i].Unmap(), nil
-	}
-	return netip.Addr{}, fmt.Errorf("ssh reached the server at %s, which is not a public address: give the one that users will call with --addr", answering)
-}
 
 // behindNAT reports whether the public address is on none of the server's interfaces, or only where keepAddress put it.
 func (s *Server) behindNAT() bool {
@@ -165,29 +143,3 @@ func (s *Server) FromOutside(ctx context.Context) context.Context {
 }
 
 func (s *Server) proxied() bool { return s.indirect || os.Getenv(directory.ProxyVariable) != "" }
-
-// CheckPorts calls TCP ports of the server from this computer, unless ssh or the operator's commands go through a proxy.
-func (s *Server) CheckPorts(ctx context.Context, ports []netip.AddrPort) error {
-	if s.proxied() {
-		return nil
-	}
-	results := make(chan error)
-	for _, port := range ports {
-		go func() { results <- reach(ctx, proxy.Direct, port.String()) }()
-	}
-	var err error
-	for range ports {
-		err = errors.Join(err, <-results)
-	}
-	return err
-}
-
-func reach(ctx context.Context, dialer proxy.ContextDialer, addr string) error {
-	ctx, cancel := context.WithTimeout(ctx, 8*time.Second)
-	defer cancel()
-	conn, err := dialer.DialContext(ctx, "tcp", addr)
-	if err == nil {
-		conn.Close()
-	}
-	return err
-}
