@@ -46,4 +46,7 @@ func TestABurnOfEveryAddressIsMendedThoughNobodyHadASession(t *testing.T) {
 	})
 	w.run(time.Hour)
 	w.expect(16, 0)
+	if with := w.core.table.Census(); with[0] > 0 {
+		t.Errorf("%d accounts have had their addresses taken away", with[0])
+	}
 }

@@ -54,4 +54,7 @@ func TestALostDiskAndABurnOfEveryAddressAreMendedThoughTheCensorKeepsACrowdOnlin
 	w.restart(state{})
 	w.run(20 * time.Minute)
 	w.expect(60, 0, informers...)
+	if with := w.core.table.Census(); with[0] > 0 {
+		t.Errorf("%d accounts have been given no address at all", with[0])
+	}
 }

@@ -39,12 +39,27 @@ func TestAFormerScoutCountsAsKnownToItsParty(t *testing.T) {
 	}
 }
 
+// expectAtMostExpired is the ceiling of a test that is expected to fail.
+func (w *world) expectAtMostExpired(most int, users []*user) {
+	w.t.Helper()
+	expired := 0
+	for _, u := range users {
+		if u.longestSilence > 5*time.Minute {
+			expired++
+		}
+	}
+	if expired > most {
+		w.t.Errorf("%d sessions expired, and the ceiling is %d", expired, most)
+	}
+}
+
 func TestNoSessionExpiresThoughMoreAreCutOffThanCanBeLentAnAddress(t *testing.T) {
 	testkit.KnownIssue(t, `was cut off for`, "sessions expire if informers cut off more at once than there are addresses to lend")
 	w := newWorld(t, 1)
 	w.core.config.PerDay = len(w.core.bought) + 40
 	w.besiege(6*time.Minute, w.users[:20]...)
 	w.expectNoExpiry(w.users[20:])
+	w.expectAtMostExpired(2, w.users[20:]) // one of the hundred does
 }
 
 func TestAnAccountThatGetsNoLifelineStillGetsACell(t *testing.T) {
@@ -116,6 +131,7 @@ func TestNewcomersAreServedThoughOnlyAnOlderCellIsLeft(t *testing.T) {
 	w.relays[1].down = true
 	w.run(7 * time.Minute)
 	w.expectNoExpiry(w.users)
+	w.expectAtMostExpired(0, w.users[:1]) // the older account loses nothing
 }
 
 // enrolInTurn adds accounts whose links name only cells.
