@@ -11,3 +11,12 @@ To close the port in either case brings back a server that serves revoked accoun
 **What is left to try.** A SYN could carry a proof that the filter can check. Earlier releases send none, so their addresses would still have to be admitted.
 
 **Tests.** `TestTheNextOwnerOfARetiredExitsAddressSeesNoControlPort` and `TestAServerThatWasDownShowsAStrangerNoControlPort` are expected to fail.
+
+**Fixed later, for the certificate.** The port must be open at times, so the filter alone could not do it. An exit now shows its certificate only after a knock: one ALPN name, an HMAC of the exit's number under the authority's public key.
+Every stored node file has that key, so none changes, and an exit of the fourth release ignores ALPN, so new callers reach it. The operator's pass already fills ALPN, and counts as a knock whatever its age.
+
+- A new secret in the node files would have needed new files everywhere. The root certificate's signature is known to nodes alone, but its bytes depend on the Go release that made it.
+- A knock in the server name would also keep the product's name off the wire, but exits of the fourth release refuse any other name. That leak to a watcher remains.
+- Callers of the fourth release do not knock. They are excused at the addresses of nodes in service, in the `operator-from` ranges, and wherever a trunk comes from. A retired exit's address is none of those.
+
+The open port still shows, which the manual states as a limit. The two tests that wanted it closed became `TestAServerThatWasDownShowsAStrangerNoCertificate` and `TestTheNextOwnerOfARetiredExitsAddressIsShownNoCertificate`.

@@ -16,3 +16,8 @@ An account that has only expired is no suspect. To replace its address too would
 **Cost.** One address for each cell that revocations empty. The stored state gains a field, which earlier releases ignore.
 
 **Tests.** `TestANewcomerIsNotGivenARevokedAccountsAddress` was seen to fail without the fix. `TestARevokedAccountsAddressIsBetterThanNone` and `TestAnExpiryCostsNoAddress` keep the two exceptions.
+
+**Fixed later, for newcomers.** The old address was still given out if no other could be had, and a newcomer could also be squeezed, shared or merged into a cell that had lost a revoked member.
+All four ways now ask `keptFrom`, and the newcomer waits for a spare. That costs service where there are no spares. A stranded newcomer is excepted, since it would lose its session.
+The table records only the addresses that an account held when it was revoked. Those that it left in earlier merges would take a history for each account, which was not built.
+`TestANewcomerWaitsForAnAddressThatNoRevokedAccountKnows` replaces the test that wanted the old behaviour.
