@@ -643,3 +643,5 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [The checker missed two kinds of carrier that worked](bugs/the-checker-missed-working-carriers.md)
 - [Loosened tests, restored](loosened-tests-restored.md)
 - [Ceilings for the pilot's expected failures](ceilings-for-the-pilot.md)
+- [Setup and status told the operator the wrong thing](bugs/what-the-operator-was-told.md)
+- [A retired exit keeps the key that assigns relays](bugs/a-retired-exits-key.md)
