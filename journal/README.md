@@ -139,7 +139,8 @@ An entry is *current* if no later one overturns its decision or finding. Otherwi
 |---|---|---|
 | [Invite format](invite-format.md) | Twelve whole relays in one link | Current |
 | [Account terms](account-terms.md) | Quotas, renewals and a monitor with no central service | Partly replaced by [Signed counts](signed-counts.md) |
-| [Signed counts](signed-counts.md) | Counting use at three keepers, in state that does not grow with age | Current |
+| [Signed counts](signed-counts.md) | Counting use at three keepers, in state that does not grow with age | Partly replaced by [A reset begins a period](reset-periods.md) |
+| [A reset begins a period](reset-periods.md) | Resets that need no total, and counts that are lower bounds | Current |
 | [Relay assignment](relay-assignment.md) | Which relays an account learns of | Current |
 | [Shared knowledge](shared-knowledge.md) | Learning which relays work, in spite of liars | Current |
 | [Relays that move](relays-that-move.md) | Leaving a burned address with the authority offline | Current |
@@ -481,7 +482,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [One exit's clock stopped a client for good](bugs/one-exits-clock-stops-a-client.md)
 - [An exit stood still while the kernel changed an interface](bugs/an-exit-that-waited-for-the-kernel.md)
 - [A forwarder's late answers reached another user](bugs/a-forwarders-late-answers.md)
-- [An exit that lacked an account's counts said that it had used nothing](bugs/a-keeper-that-knows-nothing.md)
+- [An exit that lacked an account's counts said that it had used nothing](bugs/a-keeper-that-knows-nothing.md), replaced by [A reset begins a period](reset-periods.md)
 - [A conversation moved while only its server spoke](bugs/a-name-that-is-only-heard.md)
 - [UDP stayed on an address that its name no longer had](bugs/a-name-that-moves-in-silence.md)
 - [An exit wrote to its folder after it had closed](bugs/a-write-after-an-exit-closed.md)
@@ -499,10 +500,10 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [A kernel with no IPv6 cost a flow its IPv4 datagrams](bugs/one-family-stops-the-other.md)
 - [Only one way of stopping an exit saved its copies](bugs/one-way-to-stop-an-exit.md)
 - [Ports in TIME-WAIT were taken for free where Linux would not reuse them](bugs/time-wait-with-no-timestamps.md)
-- [An exit that had been away vouched for an old count](bugs/a-keeper-that-was-away.md)
+- [An exit that had been away vouched for an old count](bugs/a-keeper-that-was-away.md), replaced by [A reset begins a period](reset-periods.md)
 - [Ended sessions' copies stayed on an exit's disk](bugs/copies-stayed-in-their-room.md)
 - [The exit's resolver gave up early, and asked too often](bugs/the-exits-resolver-gave-up-early.md)
-- [Exits that were cut off, or came back together, vouched for an old count](bugs/a-keeper-that-was-cut-off.md)
+- [Exits that were cut off, or came back together, vouched for an old count](bugs/a-keeper-that-was-cut-off.md), replaced by [A reset begins a period](reset-periods.md)
 - [Under gVisor, an exit fell asleep in a transfer](bugs/a-loop-that-slept-under-gvisor.md)
 - [A retired server that came back served revoked accounts](bugs/a-retired-server-that-comes-back.md)
 - [A server that was down while the other exits were replaced never found the new ones](bugs/a-server-that-missed-a-change-of-exits.md)
