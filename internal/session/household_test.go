@@ -21,9 +21,7 @@ func TestSessionsOnOneLinkDoNotFillItsQueue(t *testing.T) {
 func TestSessionsOnASlowLinkNeverCompete(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
-	testkit.KnownIssue(t, `one fetch in a hundred took`, "several clients that download over one slow link still fill its queue at times")
+	testkit.KnownIssue(t, testkit.MissedGoal, "several clients that download over one slow link still fill its queue at times")
 	r := pooled(t, "clean,shared=4,rate-down=8M,queue=500ms,jitter=1ms", "household", 8)
-	if fetch := r.Fetches.Percentile(0.99); fetch > 700*time.Millisecond {
-		t.Errorf("one fetch in a hundred took %v", fetch)
-	}
+	testkit.Ceiling(t, "the wait of one fetch in a hundred", r.Fetches.Percentile(0.99), 700*time.Millisecond, 2*time.Second)
 }

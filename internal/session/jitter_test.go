@@ -1,6 +1,7 @@
 package session_test
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -44,10 +45,16 @@ func TestTheMainJobOnAFarAndJitteryLink(t *testing.T) {
 func TestEverySessionOnAFarAndJitteryLinkFindsItsRate(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
-	testkit.KnownIssue(t, `the download had .*error: <nil>`, "with 800 ms of round trip and 30 ms of jitter, two new sessions in five are slow")
+	testkit.KnownIssue(t, testkit.MissedGoal, "with 800 ms of round trip and 30 ms of jitter, two new sessions in five are slow")
+	slow, least := 0, math.Inf(1)
 	for seed := range uint64(20) {
-		if r, err := model.Measure(farAndJittery, "main", 4, 40*time.Second, seed+1); err != nil || slowOnAFarLink(r) {
-			t.Fatalf("seed %d: the download had %.1f Mbit/s (error: %v)", seed+1, r.Transfer, err)
+		r, err := model.Measure(farAndJittery, "main", 4, 40*time.Second, seed+1)
+		testkit.Check(t, err)
+		least = min(least, r.Transfer)
+		if slowOnAFarLink(r) {
+			slow++
 		}
 	}
+	testkit.Ceiling(t, "the number of slow sessions", slow, 0, 14)
+	testkit.Floor(t, "the slowest download, in Mbit/s,", least, 8, 0.4)
 }

@@ -1,6 +1,7 @@
 package session_test
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 
 // No round trip ends for 3 s, and then the link has a quarter of its rate for all that the carriers hold.
 func TestOrderedStreamsMoveThroughAFadeInEachDirection(t *testing.T) {
-	testkit.KnownIssue(t, `a stream waited`, "on tls, streams can stand for over 5 s when an overloaded link fades in each direction in turn")
+	testkit.KnownIssue(t, testkit.MissedGoal, "on tls, streams can stand for over 5 s when an overloaded link fades in each direction in turn")
 	for seed := range uint64(3) {
 		w := world(t, "clean,rate=4M,queue=2s,loss=2%", seed)
 		p := w.ConnectBy(session.Ordered, 4)
@@ -26,9 +27,8 @@ func TestOrderedStreamsMoveThroughAFadeInEachDirection(t *testing.T) {
 		fault(t, w, "set rate-down=1M")
 		w.Run(1300 * time.Millisecond)
 		fault(t, w, "hold dir=up for=1700ms")
-		if w.Run(8 * time.Second); longest > 5*time.Second {
-			t.Fatalf("seed %d: a stream waited %v", seed, longest)
-		}
+		w.Run(8 * time.Second)
+		testkit.Ceiling(t, "the longest wait", longest, 5*time.Second, 10*time.Second)
 	}
 }
 
@@ -43,12 +43,17 @@ func TestOrderedTransfersMostlyRecoverOnALongerRoute(t *testing.T) {
 }
 
 func TestOrderedTransfersRecoverOnALongerRoute(t *testing.T) {
-	testkit.KnownIssue(t, `the download had`, "on tls, a session can stay slow after its round trip becomes several times longer")
+	testkit.KnownIssue(t, testkit.MissedGoal, "on tls, a session can stay slow after its round trip becomes several times longer")
+	slow, least := 0, math.Inf(1)
 	for seed := range uint64(30) {
-		if rate := downloadOnALongerRoute(t, seed); rate < 1.5e6 {
-			t.Fatalf("seed %d: the download had %.0f bit/s", seed, rate)
+		rate := downloadOnALongerRoute(t, seed)
+		least = min(least, rate)
+		if rate < 1.5e6 {
+			slow++
 		}
 	}
+	testkit.Ceiling(t, "the number of slow downloads", slow, 0, 18)
+	testkit.Floor(t, "the slowest download, in bit/s,", least, 1.5e6, 50e3)
 }
 
 func downloadOnALongerRoute(t *testing.T, seed uint64) (bitsASecond float64) {
@@ -75,10 +80,8 @@ func TestOrderedCopiesSeldomKeepAThinUplinkFull(t *testing.T) {
 
 func TestOrderedCopiesNeverKeepAThinUplinkFull(t *testing.T) {
 	testkit.Long(t)
-	testkit.KnownIssue(t, `a stream waited`, "on tls, copies can keep a thin uplink full")
-	if slow := slowOnAThinUplink(t, 20); slow > 0 {
-		t.Errorf("a stream waited over a second in %d runs", slow)
-	}
+	testkit.KnownIssue(t, testkit.MissedGoal, "on tls, copies can keep a thin uplink full")
+	testkit.Ceiling(t, "the number of runs in which a stream waited over a second", slowOnAThinUplink(t, 20), 0, 12)
 }
 
 func slowOnAThinUplink(t *testing.T, seeds int) (slow int) {

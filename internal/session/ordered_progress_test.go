@@ -187,7 +187,7 @@ func TestOrderedPathBesideAbandonedOnesIsLone(t *testing.T) {
 
 // What was on its way at the old rate must first cross at the new one.
 func TestOrderedStreamsMoveWhenTheLinkSlowsManyTimesOver(t *testing.T) {
-	testkit.KnownIssue(t, `a stream waited`, "on tls, streams can stand for over 5 s when a busy link suddenly becomes 20 or more times slower")
+	testkit.KnownIssue(t, testkit.MissedGoal, "on tls, streams can stand for over 5 s when a busy link suddenly becomes 20 or more times slower")
 	w := world(t, "clean", 1)
 	p := w.ConnectBy(session.Ordered, 1)
 	p.Transfer(false)
@@ -196,7 +196,6 @@ func TestOrderedStreamsMoveWhenTheLinkSlowsManyTimesOver(t *testing.T) {
 	w.Run(200 * time.Millisecond)
 	var longest time.Duration
 	ask(w, p, 100, &longest)
-	if w.Run(20 * time.Second); longest > 5*time.Second {
-		t.Errorf("a stream waited %v", longest)
-	}
+	w.Run(90 * time.Second)
+	testkit.Ceiling(t, "the longest wait", longest, 5*time.Second, 65*time.Second) // the throttle lasts a minute
 }

@@ -11,7 +11,7 @@ import (
 
 // The flow moves to another path, and the relay then delivers what it held.
 func TestDatagramsKeepTheirOrderWhenARelayIsHeldUp(t *testing.T) {
-	testkit.KnownIssue(t, `were overtaken`, "datagrams can arrive out of order on a link with no loss, if a relay is held up")
+	testkit.KnownIssue(t, testkit.MissedGoal, "datagrams can arrive out of order on a link with no loss, if a relay is held up")
 	w := world(t, "open,rtt=2ms", 1)
 	p := w.Connect(4)
 	var latest, overtaken uint32
@@ -29,7 +29,8 @@ func TestDatagramsKeepTheirOrderWhenARelayIsHeldUp(t *testing.T) {
 		p.Exit.Flush()
 		w.Run(time.Millisecond)
 	}
-	if overtaken > 0 {
-		t.Errorf("%d were overtaken", overtaken)
+	testkit.Ceiling(t, "the number that were overtaken", overtaken, 0, 100)
+	if latest < 2900 {
+		t.Errorf("the last to arrive was number %d", latest)
 	}
 }

@@ -8,7 +8,7 @@ import (
 )
 
 func TestANewStreamIsFastThoughPausedOnesHoldItsShareOfTheExit(t *testing.T) {
-	testkit.KnownIssue(t, `with no paused streams`, "if a session's paused streams hold all of its share of the exit's memory, its new streams are slow")
+	testkit.KnownIssue(t, testkit.MissedGoal, "if a session's paused streams hold all of its share of the exit's memory, its new streams are slow")
 	download := func(besidePaused bool) int {
 		w := world(t, "clean", 1)
 		p := w.Connect(4)
@@ -25,7 +25,6 @@ func TestANewStreamIsFastThoughPausedOnesHoldItsShareOfTheExit(t *testing.T) {
 		w.Run(4 * time.Second)
 		return int(c.App.Read)
 	}
-	if alone, beside := download(false), download(true); beside < alone/2 {
-		t.Errorf("in 4 s it got %d bytes, and %d with no paused streams", beside, alone)
-	}
+	alone := download(false)
+	testkit.Floor(t, "what it got in 4 s, in bytes,", download(true), alone/2, 240_000)
 }

@@ -51,10 +51,8 @@ func TestANewStreamIsAnsweredAsTheOnlyPathIsThrottled(t *testing.T) {
 func TestStreamsMoveOnAThrottledLastCarrierAtHeavyLoss(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
-	testkit.KnownIssue(t, `a first byte took`, "at 30% loss, a stream can stand for over 5 s just after the only carrier that works is throttled to 64 kbit/s")
-	if longest := firstBytesBehindAThrottle(t, 0, 400).Percentile(1); longest > 5*time.Second {
-		t.Errorf("a first byte took %v", longest)
-	}
+	testkit.KnownIssue(t, testkit.MissedGoal, "at 30% loss, a stream can stand for over 5 s just after the only carrier that works is throttled to 64 kbit/s")
+	testkit.Ceiling(t, "the longest wait for a first byte", firstBytesBehindAThrottle(t, 0, 400).Percentile(1), 5*time.Second, 10*time.Second)
 }
 
 func firstBytesBehindAThrottle(t *testing.T, from, to uint64) (waits model.Waits) {

@@ -20,6 +20,7 @@ func TestADriftingClientRunsOnItsOwnClock(t *testing.T) {
 func TestHealthyCarriersAreKeptInTheField(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
-	testkit.KnownIssue(t, `P4.progress|carriers.(healthy|kept)`, "on a slow link whose rate varies or is shared, healthy carriers can be abandoned again and again, and a long stall costs a dial")
-	sweep(t, must(Find("hour")), 12, Options{Network: "field,burn-every=0,rate-down=2M-4M,rate-up=500k-1M,vary=70%", Length: 3 * time.Minute})
+	testkit.KnownIssue(t, testkit.MissedGoal, "on a slow link whose rate varies or is shared, healthy carriers can be abandoned again and again, and a long stall costs a dial")
+	known := breaches{clauses: `P4.progress|carriers.(healthy|kept)`, runs: 9, each: 4, stall: 10 * second}
+	known.judgeSweep(t, "hour", 12, Options{Network: "field,burn-every=0,rate-down=2M-4M,rate-up=500k-1M,vary=70%", Length: 3 * time.Minute})
 }

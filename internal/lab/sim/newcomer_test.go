@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -11,11 +12,19 @@ import (
 func TestALoneNewcomerOnHostileNeverStandsForLong(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
-	testkit.KnownIssue(t, `a stream stood for`, "where half of the relays freeze, about one new client in 20 spends its first minute's dials and, if its one good relay is then blocked, waits out that minute")
+	testkit.KnownIssue(t, testkit.MissedGoal, "where half of the relays freeze, about one new client in 20 spends its first minute's dials and, if its one good relay is then blocked, waits out that minute")
 	row := Rows[slices.IndexFunc(Rows, func(r Row) bool { return r.Name == "newcomer" })]
+	var stood int
+	var longest float64
 	for seed := uint64(1000); seed < 1100; seed++ {
-		if stall := slices.Max(must(row.Try(seed, false, Options{})).Samples[Stall]); stall > 10 {
-			t.Fatalf("seed %d: a stream stood for %.1f s", seed, stall)
+		score := must(row.Try(seed, false, Options{}))
+		testkit.Check(t, errors.Join(score.Broken...))
+		stall := slices.Max(score.Samples[Stall])
+		longest = max(longest, stall)
+		if stall > 10 {
+			stood++
 		}
 	}
+	testkit.Ceiling(t, "the number of clients that stood for over 10 s", stood, 0, 16)
+	testkit.Ceiling(t, "the longest stall, in seconds,", longest, 10, 70)
 }

@@ -15,8 +15,8 @@ func TestAFailoverNeedsNoDialThoughTheStandbyFallsSilentToo(t *testing.T) {
 
 func TestAFailoverNeedsNoDialThoughThePrimaryDiesBehindAPartition(t *testing.T) {
 	t.Parallel()
-	testkit.KnownIssue(t, `P3.no-dial`, "a client that is about to dial round a partition does so although its primary has just died")
-	rerun(t, "chaos", 591000285)
+	testkit.KnownIssue(t, testkit.MissedGoal, "a client that is about to dial round a partition does so although its primary has just died")
+	breaches{clauses: `P3.no-dial`, runs: 1, each: 2}.judgeSeeds(t, "chaos", 591000285)
 }
 
 func TestAWayToThePrimaryIsFoundSoonThoughTheStandbyIsCutOffToo(t *testing.T) {
@@ -26,8 +26,8 @@ func TestAWayToThePrimaryIsFoundSoonThoughTheStandbyIsCutOffToo(t *testing.T) {
 
 func TestAPrimaryThatOneRelayStillReachesKeepsItsSession(t *testing.T) {
 	t.Parallel()
-	testkit.KnownIssue(t, `P3.needed`, "a session can leave a primary that is cut off from its standby and from only some of its relays")
-	rerun(t, "chaos", 591001723)
+	testkit.KnownIssue(t, testkit.MissedGoal, "a session can leave a primary that is cut off from its standby and from only some of its relays")
+	breaches{clauses: `P3.needed`, runs: 1, each: 2}.judgeSeeds(t, "chaos", 591001723)
 }
 
 func TestTheEventsShowThatAStreamWasLostWithADrainingSession(t *testing.T) {
@@ -37,8 +37,8 @@ func TestTheEventsShowThatAStreamWasLostWithADrainingSession(t *testing.T) {
 
 func TestASessionSoonResumesOnANewCarrierAtHeavyLoss(t *testing.T) {
 	t.Parallel()
-	testkit.KnownIssue(t, `P4.progress`, "at 30% loss, a session can take over 5 s to resume on a new carrier")
-	rerun(t, "weather", 591000133)
+	testkit.KnownIssue(t, testkit.MissedGoal, "at 30% loss, a session can take over 5 s to resume on a new carrier")
+	breaches{clauses: `P4.progress`, runs: 1, each: 2, stall: 30 * second}.judgeSeeds(t, "weather", 591000133)
 }
 
 func TestNewStreamsMoveThoughANewSessionsExitRestartsBesideASilentOne(t *testing.T) {

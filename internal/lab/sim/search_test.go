@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"math"
 	"testing"
 
 	"larchway.example/larchway/internal/base/testkit"
@@ -29,24 +30,37 @@ func TestNewcomersFollowWhatWasFoundAtOtherExits(t *testing.T) {
 	}
 }
 
+// judgeFirstFetches allows so many newcomers to wait for over 20 s, and so many not to be served in the run's last 90 s.
+func judgeFirstFetches(t *testing.T, r SearchResult, mostSlow, mostUnserved int) {
+	t.Helper()
+	testkit.Check(t, errors.Join(r.Broken...))
+	var slow, unserved int
+	for _, wait := range r.FirstFetch {
+		if wait > 20 {
+			slow++
+		}
+		if math.IsInf(wait, 1) {
+			unserved++
+		}
+	}
+	testkit.Ceiling(t, "the number that waited for over 20 s", slow, 0, mostSlow)
+	testkit.Ceiling(t, "the number that were not served", unserved, 0, mostUnserved)
+}
+
 func TestNewcomersGetANameSoonWhereOnlyTLSPasses(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
-	testkit.KnownIssue(t, `a first fetch took`, "where only tls passes, and freezes after 25 packets at 30% loss, a new client can wait a minute or more for a name that others have found")
+	testkit.KnownIssue(t, testkit.MissedGoal, "where only tls passes, and freezes after 25 packets at 30% loss, a new client can wait a minute or more for a name that others have found")
 	r := must(Search{Network: "freeze-25,block-udp=true,allow-names={a}", Names: 9, Clients: 30, Newcomers: 20, Exits: 2}.Run(1))
-	if worst := dist.Of(r.FirstFetch).Percentile(100); worst > 20 {
-		t.Errorf("a first fetch took %.0f s", worst)
-	}
+	judgeFirstFetches(t, r, 16, 8)
 }
 
 func TestNewcomersGetANameSoonWhereEverySplitHelloIsDropped(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
-	testkit.KnownIssue(t, `a first fetch took`, "a censor that drops every hello of two packets leaves only tls, and a new client then often waits over 20 s for a name")
+	testkit.KnownIssue(t, testkit.MissedGoal, "a censor that drops every hello of two packets leaves only tls, and a new client then often waits over 20 s for a name")
 	r := must(Search{Network: "freeze-25,drop-split-hellos=tcp+udp,allow-names={a}", Names: 9, Clients: 30, Newcomers: 20, Exits: 2}.Run(1))
-	if worst := dist.Of(r.FirstFetch).Percentile(100); worst > 20 {
-		t.Errorf("a first fetch took %.0f s", worst)
-	}
+	judgeFirstFetches(t, r, 16, 8)
 }
 
 func TestACrowdFindsNamesAgainAfterTheCensorChangesItsList(t *testing.T) {

@@ -32,10 +32,8 @@ func TestAnIdleClientKeepsTheLimitThroughTwoChangesOfAddress(t *testing.T) {
 // An unanswered dial has one doubt for its first three seconds, and here both its repeats are moved.
 func TestTwoChangesOfAddressUnderOneDialKeepTheLimit(t *testing.T) {
 	t.Parallel()
-	testkit.KnownIssue(t, `P5.six`, "two changes of address within 3 s, under a dial that gets no answer, can make a later dial a seventh flow")
-	for _, seed := range []uint64{201002870, 911652} {
-		testkit.Check(t, run(t, must(Find("censor")), seed, Options{}).Err())
-	}
+	testkit.KnownIssue(t, testkit.MissedGoal, "two changes of address within 3 s, under a dial that gets no answer, can make a later dial a seventh flow")
+	breaches{clauses: `P5.six`, runs: 2, each: 1}.judgeSeeds(t, "censor", 201002870, 911652)
 }
 
 // The dial came before any pong, and its second flow owed nothing to a NAT.

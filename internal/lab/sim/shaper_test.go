@@ -63,12 +63,14 @@ func TestADownloadGetsMuchOfAThrottledLink(t *testing.T) {
 
 func TestEveryPromiseHoldsOnTheSlowestLinks(t *testing.T) {
 	t.Parallel()
-	testkit.KnownIssue(t, `P4.progress|carriers.(healthy|kept)`, "at 32 kbit/s, streams can stall for over 5 s if the queue holds seconds, loss is heavy or only TCP passes")
+	testkit.KnownIssue(t, testkit.MissedGoal, "at 32 kbit/s, streams can stall for over 5 s if the queue holds seconds, loss is heavy or only TCP passes")
+	var runs [][]error
 	for _, network := range []string{"bucket=16KB,rtt=40ms", "bucket=4KB,loss=30%", "queue=1s,block-udp=true"} {
 		for seed := range uint64(4) {
 			if _, broken := shareOfAThrottle(network, 32, seed+1); broken != nil {
-				t.Errorf("%s, seed %d: %v", network, seed+1, broken)
+				runs = append(runs, broken.(interface{ Unwrap() []error }).Unwrap())
 			}
 		}
 	}
+	breaches{clauses: `P4.progress|carriers.(healthy|kept)`, runs: 9, each: 6, stall: 12 * second}.judge(t, runs...)
 }

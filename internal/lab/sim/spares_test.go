@@ -30,7 +30,7 @@ func TestAnIdleClientFillsItsPool(t *testing.T) {
 
 func TestAnIdleClientFillsItsPoolOnAMachineThatStalls(t *testing.T) {
 	t.Parallel()
-	testkit.KnownIssue(t, `the pool was not full`, "an idle client takes its machine's stalls for a queue, and dials fewer spares")
+	testkit.KnownIssue(t, testkit.MissedGoal, "an idle client takes its machine's stalls for a queue, and dials fewer spares")
 	for seed := range uint64(3) {
 		s, full := idleNewcomer(seed)
 		var stall func()
@@ -39,8 +39,9 @@ func TestAnIdleClientFillsItsPoolOnAMachineThatStalls(t *testing.T) {
 			s.client.stall(stop)
 			s.After(stop+s.w.between(time.Millisecond, 300*time.Millisecond), stall)
 		}
-		if stall(); !s.RunUntil(2*minute, full) {
-			t.Errorf("seed %d: the pool was not full after two minutes: %d carriers came up", seed, s.w.result.Events[report.CarrierUp])
+		stall()
+		if !s.RunUntil(2*minute, full) {
+			testkit.Floor(t, "the number of carriers that came up in two minutes", s.w.result.Events[report.CarrierUp], 4, 2)
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/lab/check"
 	"larchway.example/larchway/internal/lab/history"
 )
 
@@ -77,13 +78,18 @@ func (f *famine) expectOnlyDelays(t *testing.T, r Result) {
 			t.Error(err)
 		}
 	}
-	for _, hunger := range f.hungers {
-		f.w.checker.Add(hunger)
-	}
-	if told := f.w.checker.Check(); told.Err() != nil {
+	if told := f.verdicts(); told.Err() != nil {
 		t.Error(told.Err())
 		_ = told.Table(t.Output())
 	}
+}
+
+// verdicts tells the checker when the exits were short of CPU, and has it judge again.
+func (f *famine) verdicts() check.Report {
+	for _, hunger := range f.hungers {
+		f.w.checker.Add(hunger)
+	}
+	return f.w.checker.Check()
 }
 
 // A shortage is a minute and a half in which the exits can read only a share of what is
@@ -109,17 +115,35 @@ func TestStarvedExitsLoseNoSession(t *testing.T) {
 func TestStallsEndWithAShortageOfCPU(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
-	testkit.KnownIssue(t, `P4.progress`, "after exits have had far too little CPU, streams can still stand for over 5 s until the work that piled up is done, which takes minutes if the exits have little to spare")
+	testkit.KnownIssue(t, testkit.MissedGoal, "after exits have had far too little CPU, streams can still stand for over 5 s until the work that piled up is done, which takes minutes if the exits have little to spare")
 	for _, c := range shortages {
 		if c.lingers {
 			c.lingers = false
-			t.Run(c.String(), c.test)
+			t.Run(c.String(), func(t *testing.T) {
+				t.Parallel()
+				f, r := c.play(t)
+				for _, v := range f.verdicts().Verdicts {
+					if v.ID == "P4.progress" {
+						testkit.Ceiling(t, "the number of stalls after the shortage", v.Violations, 0, 150)
+					}
+				}
+				for _, err := range r.Broken {
+					if !strings.Contains(err.Error(), "P4.progress") {
+						t.Error(err)
+					}
+				}
+			})
 		}
 	}
 }
 
 func (c shortage) test(t *testing.T) {
 	t.Parallel()
+	f, r := c.play(t)
+	f.expectOnlyDelays(t, r)
+}
+
+func (c shortage) play(t *testing.T) (*famine, Result) {
 	const planned = 0.6 // packets a second for each client
 	var healthy, starved, after burden
 	var f famine
@@ -153,7 +177,7 @@ func (c shortage) test(t *testing.T) {
 	if c.maxWait == socket && after.troubled > 5 {
 		t.Error("the crowd did not recover")
 	}
-	f.expectOnlyDelays(t, r)
+	return &f, r
 }
 
 // straggle leaves one exit a quarter of the CPU that it needs, for a minute.
@@ -190,9 +214,9 @@ func TestUsersLeaveAStarvedExit(t *testing.T) {
 func TestStreamsMoveAtAnExitThatIsShortOfCPU(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
-	testkit.KnownIssue(t, `P4.progress`, "a stream can stand for over 5 s while its exit has far too little CPU")
+	testkit.KnownIssue(t, testkit.MissedGoal, "a stream can stand for over 5 s while its exit has far too little CPU")
 	r, _ := new(famine).straggle(t)
-	testkit.Check(t, r.Err())
+	breaches{clauses: `P4.progress`, runs: 1, each: 8, stall: 15 * second}.judge(t, r.Broken)
 }
 
 // An exit that was short of CPU for a moment has told its clients to ask seldom.

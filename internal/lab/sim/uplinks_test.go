@@ -142,46 +142,55 @@ func TestARouteThatLeadsNowhereDoesNotProlongShortOutages(t *testing.T) {
 
 func TestBlockedRelaysMoveNoTrafficToTheSecondUplink(t *testing.T) {
 	t.Parallel()
-	testkit.KnownIssue(t, `it carried \d+ bytes`, "if all relays in use are blocked at once, traffic takes the second uplink for a minute although the first works")
-	must(Row{network: "clean", play: func(run *trial) {
+	testkit.KnownIssue(t, testkit.MissedGoal, "if all relays in use are blocked at once, traffic takes the second uplink for a minute although the first works")
+	score := must(Row{network: "clean", play: func(run *trial) {
 		run.addUplink(false)
-		if browse(settled, 30*second, burnInUse(0))(run); run.metered > 0 {
-			t.Errorf("it carried %d bytes", run.metered)
-		}
+		browse(settled, 30*second, burnInUse(0))(run)
+		testkit.Ceiling(t, "what it carried, in bytes,", run.metered, 0, 1_600_000)
 	}}.Try(1, false, Options{}))
+	testkit.Check(t, errors.Join(score.Broken...))
 }
 
 func TestAYoungClientReturnsToItsPreferredUplinkInTime(t *testing.T) {
 	t.Parallel()
-	testkit.KnownIssue(t, `it was back after`, "a client that loses its preferred uplink in its first minute can take a minute to return")
+	testkit.KnownIssue(t, testkit.MissedGoal, "a client that loses its preferred uplink in its first minute can take a minute to return")
 	row := Row{network: "clean", play: losePreferred(false, period{10 * second, 15 * second}, period{5 * second, 10 * second})}
-	if back := must(row.Try(1, false, Options{})).Samples[Back][0]; back > 20 {
-		t.Errorf("it was back after %v s", back)
-	}
+	score := must(row.Try(1, false, Options{}))
+	testkit.Check(t, errors.Join(score.Broken...))
+	testkit.Ceiling(t, "its time away, in seconds,", score.Samples[Back][0], 20, 70)
 }
 
 func TestARouteThatLeadsNowhereDoesNotDelayTheSearchForRelays(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
-	testkit.KnownIssue(t, `a stream stood for`, "a second default route that leads nowhere takes half of an outage's dials")
+	testkit.KnownIssue(t, testkit.MissedGoal, "a second default route that leads nowhere takes half of an outage's dials")
+	var runs [][]error
+	var stood int
+	var longest float64
 	for seed := range uint64(100) {
 		score := must(Row{network: "lossy", play: func(run *trial) {
 			run.uplinks = append(run.uplinks, run.newAddress())
 			browse(settled, 30*second, burnInUse(0))(run)
 		}}.Try(1+seed, false, Options{}))
-		if stall := slices.Max(score.Samples[Stall]); stall > 30 {
-			t.Fatalf("seed %d: a stream stood for %.0f s", 1+seed, stall)
+		runs = append(runs, score.Broken)
+		stall := slices.Max(score.Samples[Stall])
+		longest = max(longest, stall)
+		if stall > 30 {
+			stood++
 		}
 	}
+	breaches{clauses: `recovery.steady`, runs: 15, each: 3}.judge(t, runs...)
+	testkit.Ceiling(t, "the number of clients that stood for over 30 s", stood, 0, 16)
+	testkit.Ceiling(t, "the longest stall, in seconds,", longest, 30, 160)
 }
 
 func TestEveryPromiseHoldsWhileTwoUplinksFlap(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
-	testkit.KnownIssue(t, `P4.progress|carriers.healthy|recovery.(first|steady)`, "while two uplinks fail in turn, streams on tls can stand for over 5 s, and a dial after a new address can be late")
+	testkit.KnownIssue(t, testkit.MissedGoal, "while two uplinks fail in turn, streams on tls can stand for over 5 s, and a dial after a new address can be late")
+	var runs [][]error
 	for seed := uint64(200); seed < 600; seed++ {
-		if broken := must(Row{network: "clean", play: uplinkChaos}.Try(seed, true, Options{})).Broken; len(broken) > 0 {
-			t.Fatalf("seed %d: %v", seed, errors.Join(broken...))
-		}
+		runs = append(runs, must(Row{network: "clean", play: uplinkChaos}.Try(seed, true, Options{})).Broken)
 	}
+	breaches{clauses: `P4.progress|carriers.(healthy|kept)|recovery.(first|steady)`, runs: 16, each: 3, stall: 30 * second}.judge(t, runs...)
 }
