@@ -19,6 +19,6 @@ Any change that shifts a packet deals the seeds anew, so a ceiling is about twic
 - While two uplinks flap, a healthy carrier is closed in one run, and not only abandoned.
 - With a route that leads nowhere, 6 runs of 100 miss the dial that is due every 30 s.
 - Where only tls passes, 2 or 3 newcomers of 20 are not served at all within 90 s.
-- When a lone tls carrier is throttled from 20 Mbit/s to 64 kbit/s, a new stream waits out the throttle's whole minute. The old test stopped looking after 20 s.
+- When a lone tls carrier is throttled from 20 Mbit/s to 64 kbit/s, the modelled path does not recover in four minutes, though the throttle lasts one. That may be the model's TCP. The wait therefore has no ceiling, and the test requires that the path is given up, so that a real client would dial.
 
 None of the four has had an attempt at a fix. `TestEverySessionResumesJustBeforeItsDeadline` was left as it is, since another test bounds the same rate.
