@@ -108,7 +108,7 @@ func runGroups(ctx context.Context, groups []*Group, c Config, dir string) {
 	for _, g := range groups {
 		total += weight(g)
 	}
-	fmt.Fprintf(c.Progress, "%d groups of up to %d users, in about %d waves\n", len(groups), groupSize, (total+room-1)/room)
+	fmt.Fprintf(c.Progress, "groups of up to %d users: %d; waves of groups: about %d\n", groupSize, len(groups), (total+room-1)/room)
 
 	free := semaphore.NewWeighted(room)
 	var running sync.WaitGroup

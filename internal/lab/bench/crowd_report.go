@@ -182,7 +182,9 @@ func (r *PeopleReport) writeRows(out *strings.Builder, tunnel, title string, coh
 			fmt.Sprintf("%.0f%%", p.call), fmt.Sprintf("%.1f", p.download),
 		})
 	}
-	writeTable(out, rows)
+	if len(rows) > 1 {
+		writeTable(out, rows)
+	}
 }
 
 // waitCell writes one percentile of some waits.

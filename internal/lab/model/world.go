@@ -47,6 +47,9 @@ func New(spec string, seed uint64) (*World, error) {
 	if err != nil {
 		return nil, err
 	}
+	if policy.HasTCPBoxes() {
+		return nil, middlebox.ErrNeedsPackets
+	}
 	w := &World{policy: policy, Random: rand.New(rand.NewPCG(seed, 1)), noise: make([]byte, 65521)}
 	for i := range w.noise {
 		w.noise[i] = byte(w.Random.Uint32())

@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"errors"
 	"reflect"
 	"strings"
 	"testing"
 	"time"
 
 	"larchway.example/larchway/internal/lab/load"
+	"larchway.example/larchway/internal/lab/middlebox"
 )
 
 func TestASeedDecidesAVisitWhereverItRuns(t *testing.T) {
@@ -36,6 +38,12 @@ func TestFetchesThatNeverEndHaveFailed(t *testing.T) {
 	early, late := field.Fetches(0, newcomerFor), field.Fetches(31*second, visitLength)
 	if early.Wait.Failed > 0 || late.Wait.Count == 0 || late.OverFloor.Failed != late.Wait.Count {
 		t.Errorf("before the blackout %+v, and in it %+v", early, late)
+	}
+}
+
+func TestTheSimulatorRefusesBoxesThatItCannotModel(t *testing.T) {
+	if _, err := Browse("tcp-only,tcp-reassemble=true", 1, nil); !errors.Is(err, middlebox.ErrNeedsPackets) {
+		t.Errorf("got %v", err)
 	}
 }
 

@@ -143,6 +143,9 @@ func (o *Options) validate() error {
 			err = errors.New("the number of providers cannot change during a swarm")
 		}
 	}
+	if policy.HasTCPBoxes() {
+		return middlebox.ErrNeedsPackets
+	}
 	if err == nil && policy.BurnEvery > 0 {
 		err = errors.New("no worker knows the busiest relay of all: set burn-every=0 in the profile, and play the storm")
 	}

@@ -113,6 +113,7 @@ func TestPrepareRefusesBadOptions(t *testing.T) {
 		"need the other":  func(o *Options) { o.Scenarios = []string{"change"} },
 		"unknown key":     func(o *Options) { o.Scenarios, o.Change = []string{"change"}, "names=a.example" },
 		"cannot change":   func(o *Options) { o.Scenarios, o.Change = []string{"change"}, "providers=2" },
+		"real packets":    func(o *Options) { o.Profile = "tcp-only,tcp-reassemble=true" },
 		"negative":        func(o *Options) { o.Ramp = -1 },
 	} {
 		o, dir := Defaults(), t.TempDir()
