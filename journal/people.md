@@ -35,4 +35,16 @@ Only the fourth run was valid. The first guess at a group's cost came from two g
 whose downloads were a third slower than the second's, so the share of busy cores is the test that matters. In the second the host also kept the cores waiting, for 5% of their time.
 Each group has since been given a tenth more, which has not been measured. Nor do we know how much load still costs below 85%.
 
-The surprise is those who lose UDP during their visit: 33% and 43% of their fetches failed, against 2% where it was blocked from the start. The cause is not traced.
+The surprise is those who lose UDP during their visit: 33% and 43% of their fetches failed, against 2% where it was blocked from the start. The cause is [the client's choice of dials](bugs/dials-after-udp-is-lost.md).
+
+## Testing it from outside
+
+| What was tried | Result |
+|---|---|
+| Two dozen bad flags and settings | Each was refused at once, with its cause |
+| SIGINT and SIGTERM, during set-up and under load | The command ended within a second, and left no process or folder |
+| One seed with 6 users and with 10 | The first six were the same |
+| The limit against the fetches of 16 real visits | It was below each one's p50 and p99 |
+| A running client | It was the user nobody, with only the privileges over files, and its carriers used CUBIC |
+| The TCP boxes in the simulator and the swarm | Both took the settings and ran without the boxes. They now refuse them |
+| Larchway behind the reassembler and the strict check | [The figures](../docs/figures.md#behind-boxes-that-meddle-with-tcp). VLESS's download collapses behind the reassembler too, since no sender hears of the segments after a hole |
