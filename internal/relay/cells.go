@@ -295,6 +295,7 @@ func leaveFor(node *nodefile.Node, addr netip.AddrPort) []byte {
 func (h *cellHost) open(node *nodefile.Node, p place) error {
 	e := &entrance{place: p, leave: leaveFor(node, p.Addr)}
 	e.forwarder.Store(&h.relay.forwarder)
+	e.names.Store(h.relay.names)
 	if e.leave == nil {
 		return fmt.Errorf(`the authority has not signed %s: give --cell-spares or --move-within to "larchway node set"`, p.Addr)
 	}
@@ -307,7 +308,7 @@ func (h *cellHost) open(node *nodefile.Node, p place) error {
 	config.Addr, config.Public, config.Secret = p.Listen, p.Addr, secret
 	config.Site = cover.Config{Seed: seed, Name: seed.Name(), StateDir: h.dirOf(p), Log: h.relay.log}
 	if node.HideFromScans {
-		config.Site.OtherNames = h.relay.names.wasListed // the relay's own would link its addresses
+		config.Site.OtherNames = e.answersTo
 	}
 	if statefile.MakeDir(config.Site.StateDir) != nil {
 		config.Site.StateDir = "" // on a full disk, its logins are remembered only until a restart

@@ -25,7 +25,7 @@ func (r *Relay) giveWay(next *nodefile.Node) (kept *keptCells) {
 	h, f := r.cells, &r.forwarder
 	h.stop()
 	h.tasks.Wait()
-	if len(h.entrances) == 0 || next.MaxCarriers != r.node.MaxCarriers || next.Record.Relay.Padding != r.node.Record.Relay.Padding {
+	if len(h.entrances) == 0 || !sameEntrances(r.node, next) {
 		r.stopAccepting()
 		f.drain(farewell)
 		r.Close()
@@ -39,6 +39,11 @@ func (r *Relay) giveWay(next *nodefile.Node) (kept *keptCells) {
 	})
 	r.Close()
 	return &keptCells{f.loop, h.entrances, h.held, cellHandover{h.status, h.orders, time.Since(h.ordered)}}
+}
+
+// sameEntrances reports whether two nodes agree in all that an entrance's server is opened with.
+func sameEntrances(a, b *nodefile.Node) bool {
+	return a.MaxCarriers == b.MaxCarriers && a.HideFromScans == b.HideFromScans && a.Record.Relay.Padding == b.Record.Relay.Padding
 }
 
 // Close ends the entrances that no relay has adopted, and the loop.
@@ -56,6 +61,7 @@ func (h *cellHost) adopt(k *keptCells) {
 	h.entrances, k.entrances = k.entrances, nil
 	f := &h.relay.forwarder
 	for _, e := range h.entrances {
+		e.names.Store(h.relay.names)
 		e.moving.Lock()
 		for _, id := range e.forwarder.Load().openAt(e) {
 			f.admit(id, e)

@@ -19,6 +19,7 @@ type entrance struct {
 	leave  []byte
 	server atomic.Pointer[endpoint.Server] // nil until it has been made
 
+	names     atomic.Pointer[serverNames] // the present relay's
 	forwarder atomic.Pointer[forwarder]
 	moving    sync.Mutex // held while the forwarder is replaced, or told of a carrier
 
@@ -31,6 +32,9 @@ func (e *entrance) witness(f func(*advice.Witnesses)) {
 	defer e.mu.Unlock()
 	f(&e.witnesses)
 }
+
+// answersTo leaves out the relay's own names, which would link its addresses.
+func (e *entrance) answersTo(name string) bool { return e.names.Load().wasListed(name) }
 
 // Accepted implements carrier.ServerHandler.
 func (e *entrance) Accepted(id carrier.ID) {
