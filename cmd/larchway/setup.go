@@ -346,6 +346,9 @@ func (r *setupRun) report(cmd *cobra.Command, invited bool) error {
 	for _, n := range r.nodes {
 		if n.Role == fleet.RoleRelay {
 			fmt.Fprintf(w, "  the relay %s on port %d, TCP and UDP, for everyone\n", n.Name, n.Addr.Port())
+			if redirect, ok := n.Redirect(); ok {
+				fmt.Fprintf(w, "  its redirect on port %d, TCP, which makes it look like an ordinary web server\n", redirect.Port())
+			}
 			continue
 		}
 		control := fleet.DirectoryAddr(n.Addr)
@@ -381,6 +384,7 @@ func (r *setupRun) checkRelays(cmd *cobra.Command) {
 		switch err := r.server.CheckLogins(cmd.Context(), n.Record.Relay); {
 		case err == nil:
 			fmt.Fprintf(w, "This computer has logged in to %s as a user would, with each kind of carrier.\n", n.Name)
+			r.checkRedirect(cmd, n)
 		case errors.Is(err, setup.ErrUnchecked):
 			fmt.Fprintf(w, "Try the invite yourself: %v.\n", err)
 		default:
@@ -389,6 +393,16 @@ func (r *setupRun) checkRelays(cmd *cobra.Command) {
 				"See that no rule there forwards it to another program, as those of Docker and Kubernetes can.\n", n.Name, err)
 		}
 	}
+}
+
+// checkRedirect says if a firewall spoils a relay's disguise. Any program that answers on that port will do.
+func (r *setupRun) checkRedirect(cmd *cobra.Command, n setup.Node) {
+	redirect, ok := n.Redirect()
+	if !ok || r.server.CheckPorts(cmd.Context(), []netip.AddrPort{redirect}) == nil {
+		return
+	}
+	fmt.Fprintf(cmd.ErrOrStderr(), "TCP port %d is closed to this computer. Users do not need it, but most web servers have it open, so %s stands out more in a scan. "+
+		"Open it in your provider's firewall and in the server's own.\n", redirect.Port(), n.Name)
 }
 
 // warnOfFaults tells of nodes that ail, and of what the server's exits could not put into effect, such as their firewall.

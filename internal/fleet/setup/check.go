@@ -62,6 +62,13 @@ type unheard struct{}
 func (unheard) Received([]carrier.Message) {}
 func (unheard) Ended(error)                {}
 
+// Redirect returns where a relay that hides from scans answers plain HTTP, if it does.
+func (n Node) Redirect() (netip.AddrPort, bool) {
+	const httpPort, httpsPort = 80, 443
+	hidden := n.Settings.HideFromScans && !n.Settings.BehindProxy
+	return netip.AddrPortFrom(n.Addr.Addr(), httpPort), hidden && n.Addr.Port() == httpsPort
+}
+
 // CheckPorts calls TCP ports of the server from this computer, unless ssh or the operator's commands go through a proxy.
 func (s *Server) CheckPorts(ctx context.Context, ports []netip.AddrPort) error {
 	if s.proxied() {
