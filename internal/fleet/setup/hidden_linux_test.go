@@ -45,13 +45,17 @@ func TestAServerThatWasDownShowsAStrangerNoCertificate(t *testing.T) {
 	w.setUp("ada@" + second)
 	control := w.controlPort(second)
 	w.replaceFirst("relay@r2", "exit@e3", "exit@e4")
-	testkit.Eventually(t, "it calls the third server", func() bool {
-		calls := w.callsThird()
+	testkit.Eventually(t, "the port opens", func() bool { return w.reaches(stranger, control) })
+	const longestOpen = 20 * time.Second // twice what the manual says
+	for opened := time.Now(); w.reaches(stranger, control); time.Sleep(time.Second / 4) {
 		if w.showsCertificate(stranger, control) {
 			t.Fatal("a stranger was shown the certificate")
 		}
-		return calls
-	})
+		if time.Since(opened) > longestOpen {
+			t.Fatal("the port stays open to a stranger")
+		}
+	}
+	testkit.Eventually(t, "it calls the third server", w.callsThird)
 	if !w.showsCertificate(site, control) {
 		t.Error("a program of the fourth release, at the operator's address, is shown none")
 	}
@@ -71,4 +75,6 @@ func TestTheNextOwnerOfARetiredExitsAddressIsShownNoCertificate(t *testing.T) {
 	if !w.reaches(former, control) {
 		t.Error("the retired exit could not call")
 	}
+	w.must(bedtest.Binary(t), "node", "retire", folder, "--name", "old", "--seized")
+	testkit.Eventually(t, "the port closes to that address", func() bool { return !w.reaches(former, control) })
 }
