@@ -31,6 +31,7 @@ func init() { root.AddCommand(setupCommand()) }
 type setupRun struct {
 	setup.Wishes
 	net, addr, account, identity, program string
+	exitAddr                              netip.Addr
 	upgrade, named                        bool
 
 	server *setup.Server
@@ -59,6 +60,7 @@ for another server adds that to the network, and clients learn of it by themselv
 	f.StringVar(&r.net, "net", filepath.Join(home, "larchway-net"), "the network's `folder`, which is made if it is missing")
 	f.StringVar(&r.account, "name", "first", "the account whose invite is printed; it is made if it is missing, though an upgrade makes only one that you name")
 	f.StringVar(&r.addr, "addr", "", "the server's public `ip` (default: the one that you typed, or else its IPv4 address)")
+	f.TextVar(&r.exitAddr, "exit-addr", netip.Addr{}, "the `ip` of new exits, which sites see (default: a second IPv4 address of the server, or else the relay's)")
 	f.Uint16Var(&r.Port, "port", 443, "a new relay's port")
 	f.BoolVar(&r.RelayOnly, "relay-only", false, "add no exits, so that no site learns this server's address")
 	f.StringVarP(&r.identity, "identity", "i", "", "the `file` of your ssh key, if ssh does not find it")
@@ -220,12 +222,12 @@ func (r *setupRun) admitOperator(cmd *cobra.Command) error {
 func (r *setupRun) kitDir() string { return filepath.Join(r.net, "servers") }
 
 // recognise finds the nodes that the server has already, and takes their address for its own.
-func (r *setupRun) recognise(_ *cobra.Command, a *authority.Authority) error {
+func (r *setupRun) recognise(cmd *cobra.Command, a *authority.Authority) error {
 	if err := r.server.Recover(a, r.kitDir()); err != nil {
 		return err
 	}
 	r.server.KeepChoice(a)
-	return nil
+	return r.server.ChooseExitAddr(cmd.Context(), a, r.exitAddr)
 }
 
 // sign also tells the exits that run, whose firewalls must admit the new nodes.
@@ -357,9 +359,7 @@ func (r *setupRun) report(cmd *cobra.Command, invited bool) error {
 	}
 	closed := r.server.CheckPorts(cmd.Context(), ports)
 	return inFolder(cmd, func(_ *cobra.Command, a *authority.Authority) error {
-		if slices.ContainsFunc(r.nodes, func(n setup.Node) bool { return n.Role == fleet.RoleExit }) {
-			fmt.Fprintln(w, "\nEvery site that your users visit learns this relay's address, since the exits share it. One that is added with --relay-only stays unknown to sites.")
-		}
+		r.reportExitAddr(w)
 		if len(a.InService()) == len(r.nodes) {
 			fmt.Fprintln(w, "One block of this address, or one crash of this machine, ends the service. To outlast either, run this for a second server.")
 		}
@@ -372,6 +372,21 @@ func (r *setupRun) report(cmd *cobra.Command, invited bool) error {
 		}
 		return nil
 	})
+}
+
+// reportExitAddr says what sites and apps learn of the server.
+func (r *setupRun) reportExitAddr(w io.Writer) {
+	i := slices.IndexFunc(r.nodes, func(n setup.Node) bool { return n.Role == fleet.RoleExit })
+	if i < 0 {
+		return
+	}
+	exits := r.nodes[i].Addr.Addr()
+	if !slices.ContainsFunc(r.nodes, func(n setup.Node) bool { return n.Role == fleet.RoleRelay && n.Addr.Addr() == exits }) {
+		fmt.Fprintf(w, "\nThe exits are at %s, so sites and apps see that address and not the relay's.\n", exits)
+		return
+	}
+	fmt.Fprintln(w, "\nEvery site that your users visit learns this relay's address, since the exits share it. So can any app on their devices, and a censor who hears of it can block the relay. "+
+		"One that is added with --relay-only stays unknown, as does that of a new server with two IPv4 addresses.")
 }
 
 // checkRelays says whether a user could get in.

@@ -68,7 +68,7 @@ func (s *Server) Nodes(a *authority.Authority) (here []*authority.Node, err erro
 		return nil, errors.New("the server has nodes of another network, or ones that were installed by hand. " +
 			"Give their network's folder with --net, or stop them and empty /etc/larchway")
 	}
-	atAddr := func(n *authority.Node) bool { return n.Addr.Addr() == s.Addr }
+	atAddr := func(n *authority.Node) bool { return n.Addr.Addr() == s.Addr || s.isExitAtSecondAddr(n) }
 	rightAddr := slices.ContainsFunc(a.InService(), atAddr)
 	for _, n := range a.InService() {
 		// It may have been moved to another of the machine's addresses.
@@ -149,7 +149,9 @@ func (s *Server) newNode(a *authority.Authority, role fleet.Role, port uint16, o
 	for i := 1; spec.Name == "" || slices.ContainsFunc(a.Nodes(), func(n *authority.Node) bool { return n.Name == spec.Name }); i++ {
 		spec.Name = role.String()[:1] + strconv.Itoa(i)
 	}
+	addr := s.Addr
 	if role == fleet.RoleExit {
+		addr = s.ExitAddr
 		port, spec.Zone = s.exitPort(a), fmt.Sprintf("server-%08x", crc32.ChecksumIEEE(s.Addr.AsSlice()))
 		spec.Settings.Memory = max(nodefile.MinMemory, min(spec.Settings.Memory, s.memory()/4>>20<<20))
 		if operators != nil {
@@ -157,8 +159,8 @@ func (s *Server) newNode(a *authority.Authority, role fleet.Role, port uint16, o
 		}
 	}
 	spec.Settings.HideFromScans = role == fleet.RoleRelay
-	spec.Addr = netip.AddrPortFrom(s.Addr, port)
-	if others := s.otherAddrs(); others != nil {
+	spec.Addr = netip.AddrPortFrom(addr, port)
+	if others := s.otherAddrs(); others != nil || addr != s.Addr {
 		spec.Machine = append([]netip.Addr{s.Addr}, others...)
 	}
 	if s.behindNAT() {
@@ -173,7 +175,7 @@ func (s *Server) exitPort(a *authority.Authority) uint16 {
 	taken := func(port int) bool {
 		return s.facts.has("port", strconv.Itoa(port)) || slices.ContainsFunc(a.Nodes(), func(n *authority.Node) bool {
 			first := int(n.Addr.Port())
-			return n.Addr.Addr() == s.Addr && first <= port && port <= first+2
+			return n.Addr.Addr() == s.ExitAddr && first <= port && port <= first+2
 		})
 	}
 	for {

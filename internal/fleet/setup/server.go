@@ -62,6 +62,8 @@ func (f facts) addrAt(key string, i int) netip.Addr {
 // A Server is a machine to which we are logged in as root.
 type Server struct {
 	Addr netip.Addr // its public address
+	// ExitAddr is that of its exits, once it has been chosen. It is Addr unless the server has a second.
+	ExitAddr netip.Addr
 
 	*login
 	facts facts
@@ -131,7 +133,7 @@ func (s *Server) WithLogin(ctx context.Context) context.Context {
 	if reach(ctx, s.inside, net.JoinHostPort(s.facts.at("connection", 2), s.facts.at("connection", 3))) != nil {
 		return ctx
 	}
-	return directory.WithDialer(ctx, s.Addr, s.inside)
+	return directory.WithDialer(ctx, s.ExitAddr, s.inside)
 }
 
 // FromOutside undoes WithLogin, unless ssh goes through a proxy. A NAT may keep a server from calling its own public address.
@@ -139,7 +141,7 @@ func (s *Server) FromOutside(ctx context.Context) context.Context {
 	if s.indirect {
 		return ctx
 	}
-	return directory.WithDialer(ctx, s.Addr, nil)
+	return directory.WithDialer(ctx, s.ExitAddr, nil)
 }
 
 func (s *Server) proxied() bool { return s.indirect || os.Getenv(directory.ProxyVariable) != "" }

@@ -235,7 +235,7 @@ func TestWhatCannotWorkIsRefusedWithItsCause(t *testing.T) {
 func TestAServerIsStillKnownAfterItsRelayHasMovedToItsOtherAddress(t *testing.T) {
 	w := newWorld(t)
 	testkit.Check(t, w.addServer(1, false).IP("addr add 11.22.1.3/24 dev eth0\n"))
-	w.setUp("ada@" + first)
+	w.setUp("ada@" + first + " --exit-addr " + first)
 	w.must(bedtest.Binary(t), "node", "set", filepath.Join(w.folder, "larchway-net"), "--name", "r1", "--addr", "11.22.1.3:443", "--out", filepath.Join(w.folder, "r1.toml"))
 	link, _ := w.setUp("--upgrade ada@" + first)
 	w.connect(link)
