@@ -2,6 +2,7 @@ package usertcp
 
 import (
 	"cmp"
+	"encoding/binary"
 	"net"
 	"sync"
 	"time"
@@ -12,7 +13,7 @@ const linger = 2 * time.Second
 
 // A link carries one connection's segments.
 type link interface {
-	// read calls f with the next packet.
+	// read calls f with the next packet, or with a refusal.
 	read(f func(packet []byte)) error
 	// write may drop the segment.
 	write(segment []byte)
@@ -107,6 +108,13 @@ type piece struct {
 
 // handle appends a packet's new bytes to fresh, and says if no more are wanted.
 func (c *Conn) handle(packet []byte, fresh []piece) ([]piece, error) {
+	if len(packet) == refusalSize {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.m.refused(c.now(), int(binary.BigEndian.Uint16(packet)))
+		c.flushLocked()
+		return fresh, nil
+	}
 	s, ok := c.m.parse(packet)
 	if !ok {
 		return fresh, nil

@@ -3,8 +3,9 @@ package usertcp
 import "time"
 
 // A path can narrow under a connection, and may say nothing of it. No packet of ours may be
-// fragmented, so large segments then vanish, with or without ICMP. The sender learns that from
-// their loss, as in RFC 4821. See journal/bugs/fragments-from-user-space.md.
+// fragmented, so large segments then vanish. The sender learns that from their loss, as in RFC 4821,
+// or at once if ICMP has told the kernel, which then refuses them.
+// See journal/bugs/fragments-from-user-space.md.
 
 const (
 	// These segments fit, with their headers, in packets of 1,280 and of 576 bytes.
@@ -54,6 +55,23 @@ func (s *sender) suspectPath(now time.Duration, f *flight, size int) {
 	failing := now - max(f.firstAt, s.path.provenAt)
 	if min(size, s.fit()) > limit && failing > max(after, 3*s.timeout()) {
 		s.path = pathSize{limit: limit, provenAt: now, trialGap: s.smoothed}
+	}
+}
+
+// refusalSize is the size of what a link reads in place of a packet when the kernel has
+// refused a segment as too large. It holds that segment's size, with its header.
+const refusalSize = 2
+
+// refused notes that the kernel would not send a segment of size bytes, with its header.
+func (s *sender) refused(now time.Duration, size int) {
+	const tcpHeader = 32 // with timestamps
+	limit := narrowSegment
+	if size <= narrowSegment+tcpHeader {
+		limit = narrowestSegment
+	}
+	if limit < s.fit() {
+		s.path = pathSize{limit: limit, provenAt: now, trialGap: s.smoothed}
+		s.credit = max(s.credit, s.info.Bytes) // a whole flight is lost, and to no queue
 	}
 }
 

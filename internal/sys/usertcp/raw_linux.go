@@ -214,9 +214,12 @@ func (s *rawSocket) deliver(from netip.Addr, packet []byte) {
 	s.mu.Lock()
 	t := s.taps[peer{from, binary.BigEndian.Uint32(packet[start:])}] // the filter has read as far
 	s.mu.Unlock()
-	if t == nil {
-		return
+	if t != nil {
+		t.push(packet)
 	}
+}
+
+func (t *tap) push(packet []byte) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.queued < tapBuffer {
@@ -263,14 +266,19 @@ func (t *tap) write(segment []byte) {
 	if closed {
 		return // the ports may be another connection's by now
 	}
+	packet := segment
 	if t.ipv4 != nil {
 		t.ipv4.mu.Lock()
 		defer t.ipv4.mu.Unlock()
-		segment = t.ipv4.wrapLocked(segment)
+		packet = t.ipv4.wrapLocked(segment)
 	}
+	var errno syscall.Errno
 	_ = t.socket.conn.Control(func(fd uintptr) {
-		_, _, _ = unix.RawSyscall6(unix.SYS_SENDTO, fd, uintptr(unsafe.Pointer(&segment[0])), uintptr(len(segment)), 0, uintptr(unsafe.Pointer(&t.to)), unix.SizeofSockaddrInet6)
+		_, _, errno = unix.RawSyscall6(unix.SYS_SENDTO, fd, uintptr(unsafe.Pointer(&packet[0])), uintptr(len(packet)), 0, uintptr(unsafe.Pointer(&t.to)), unix.SizeofSockaddrInet6)
 	})
+	if errno == unix.EMSGSIZE {
+		t.push(binary.BigEndian.AppendUint16(nil, uint16(len(segment))))
+	}
 }
 
 // Close may be called again.

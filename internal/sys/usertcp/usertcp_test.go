@@ -36,6 +36,7 @@ type wire struct {
 	queue  time.Duration // of that link, or 0 for an endless one
 	free   time.Duration
 	mtu    int  // larger packets vanish, if it is not 0
+	icmp   bool // the sender's kernel refuses them
 	police bool // what that queue would hold passes at once
 	random *rand.Rand
 	flying map[time.Duration][2][][]byte
@@ -86,7 +87,10 @@ func (w *wire) flush(from int) {
 	var s segment
 	for e := w.ends[from]; e.poll(w.now, &s); e.segments++ {
 		left := w.now
-		if w.mtu > 0 && header.IPv6MinimumSize+len(e.encode(make([]byte, 1500), &s)) > w.mtu {
+		if size := len(e.encode(make([]byte, 1500), &s)); w.mtu > 0 && header.IPv6MinimumSize+size > w.mtu {
+			if w.icmp {
+				e.refused(w.now, size)
+			}
 			continue
 		}
 		if from == 0 && w.queue > 0 && w.free-w.now > w.queue {
