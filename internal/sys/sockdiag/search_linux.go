@@ -35,6 +35,9 @@ func (s *Search) Orphan(c Connection, thorough bool) bool {
 	if !thorough || s.place == near || s.place == nowhere || !machineHasOrphans() {
 		return false
 	}
+	if s.place == far && tables.closesNone(s.ends.from.Addr()) {
+		return false
+	}
 	return s.lookFar(time.Now()).Orphan
 }
 

@@ -1,15 +1,11 @@
 package sockdiag
 
 import (
-	"bufio"
 	"encoding/binary"
 	"encoding/hex"
-	"io"
 	"maps"
-	"net"
 	"net/netip"
 	"os"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -21,12 +17,8 @@ import (
 // To ask sock_diag in another network namespace takes CAP_SYS_ADMIN. But anyone
 // may read /proc/PID/net, which describes the namespace of that process.
 
-const (
-	// scanEvery is how often, at most, the processes are searched in vain for one address.
-	scanEvery = time.Second
-	// maxRoutes is how much of a namespace's routes is searched for its addresses.
-	maxRoutes = 1 << 20
-)
+// scanEvery is how often, at most, the processes are searched in vain for one address.
+const scanEvery = time.Second
 
 var tables = tableCache{holders: make(map[netip.Addr]*holder)}
 
@@ -34,6 +26,9 @@ var tables = tableCache{holders: make(map[netip.Addr]*holder)}
 type tableCache struct {
 	mu      sync.Mutex
 	holders map[netip.Addr]*holder
+	// dirs is what the last scan of the processes found, which began at scannedAt.
+	dirs      map[netip.Addr][]string
+	scannedAt time.Time
 }
 
 // A holder is the namespaces that have one address. As a rule there is one, or none.
@@ -50,13 +45,14 @@ type tableCopy struct {
 
 // find returns a socket as the table of that name showed it after since.
 func (c *tableCache) find(name string, e ends, since time.Time) (s Socket, ok bool) {
+	asked := time.Now()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	addr, now := e.from.Addr(), time.Now()
 	h := c.holders[addr]
 	if h == nil {
 		maps.DeleteFunc(c.holders, func(_ netip.Addr, h *holder) bool { return now.Sub(h.usedAt) > scanEvery })
-		h = &holder{copies: make(map[string]tableCopy)}
+		h = &holder{dirs: c.dirs[addr], copies: make(map[string]tableCopy)}
 		c.holders[addr] = h
 	}
 	h.usedAt = now
@@ -65,13 +61,28 @@ func (c *tableCache) find(name string, e ends, since time.Time) (s Socket, ok bo
 		err = h.read(name, addr)
 	}
 	if err != nil || h.copies[name].rows[e] == nil && now.Sub(h.scannedAt) > scanEvery {
-		h.dirs, h.scannedAt = namespacesWith(addr), time.Now()
+		if c.scannedAt.Before(asked) { // an earlier scan may be older than the socket's namespace
+			c.scannedAt = time.Now()
+			c.dirs = namespacesByAddress()
+		}
+		h.dirs, h.scannedAt = c.dirs[addr], time.Now()
 		_ = h.read(name, addr) // a process that has just ended shows nothing
 	}
 	if rows := h.copies[name].rows[e]; len(rows) == 1 { // of two, we cannot tell which is our peer
 		return rows[0], true
 	}
 	return s, false
+}
+
+// closesNone reports that no socket at addr is closing. It is for an address at which find has found one.
+func (c *tableCache) closesNone(addr netip.Addr) bool {
+	var dirs []string
+	c.mu.Lock()
+	if h := c.holders[addr]; h != nil {
+		dirs, h.usedAt = h.dirs, time.Now()
+	}
+	c.mu.Unlock()
+	return len(dirs) == 1 && allEstablished(dirs[0])
 }
 
 // read copies the rows of a table whose sockets are at addr. It fails if a process has ended.
@@ -128,60 +139,4 @@ func parseEnd(text string) netip.AddrPort {
 	}
 	addr, _ := netip.AddrFromSlice(raw)
 	return netip.AddrPortFrom(addr.Unmap(), uint16(port))
-}
-
-// namespacesWith returns the /proc/PID/net of one process in each namespace that has an address.
-func namespacesWith(addr netip.Addr) (dirs []string) {
-	processes, _ := os.ReadDir("/proc") // with none, nothing is found
-	seen := make(map[uint64]bool)
-	// Our own addresses are asked for, which spares the reading of a router's many routes.
-	var ours unix.Stat_t
-	if own, err := net.InterfaceAddrs(); err == nil && unix.Stat("/proc/self/net/tcp", &ours) == nil {
-		seen[ours.Ino] = true
-		if slices.ContainsFunc(own, func(a net.Addr) bool { subnet, ok := a.(*net.IPNet); return ok && subnet.IP.Equal(addr.AsSlice()) }) {
-			dirs = append(dirs, "/proc/self/net")
-		}
-	}
-	for _, p := range processes {
-		if _, err := strconv.Atoi(p.Name()); err != nil {
-			continue
-		}
-		// Each namespace's files have inodes of their own. The link ns/net is for the process's owner alone.
-		var file unix.Stat_t
-		if dir := "/proc/" + p.Name() + "/net"; unix.Stat(dir+"/tcp", &file) == nil && !seen[file.Ino] {
-			has, err := hasAddress(dir, addr)
-			if seen[file.Ino] = err == nil; has {
-				dirs = append(dirs, dir)
-			}
-		}
-	}
-	return dirs
-}
-
-func hasAddress(dir string, addr netip.Addr) (bool, error) {
-	if addr.Is6() {
-		list, err := os.ReadFile(dir + "/if_inet6")
-		return strings.Contains(string(list), hex.EncodeToString(addr.AsSlice())), err
-	}
-	routes, err := os.Open(dir + "/fib_trie")
-	if err != nil {
-		return false, err
-	}
-	defer routes.Close()
-	lines, want, leaf := bufio.NewScanner(io.LimitReader(routes, maxRoutes)), addr.String(), ""
-	for lines.Scan() {
-		line := strings.TrimSpace(lines.Text())
-		if next, ok := strings.CutPrefix(line, "|-- "); ok {
-			leaf = next
-		} else if leaf == want && line == "/32 host LOCAL" {
-			return true, nil
-		}
-	}
-	return false, lines.Err()
-}
-
-// machineHasOrphans is quick, and counts the sockets of every namespace.
-func machineHasOrphans() bool {
-	text, err := os.ReadFile("/proc/net/sockstat")
-	return err == nil && !strings.Contains(string(text), " orphan 0 ")
 }
