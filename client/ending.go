@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net"
+	"sync"
 	"time"
 
 	"larchway.example/larchway/client/report"
@@ -36,9 +37,10 @@ type ending struct {
 	passedOn    *uint64 // what Abandon gave for the download's offset
 	fewer, more uint64  // what Doubt gave
 
-	// While a proxy rewrites the download, an event is only owed. It then states what was given.
-	rewriting, owed bool
-	given           *uint64
+	// While a proxy holds the event back, it is only owed.
+	holds int
+	owed  bool
+	given *uint64 // what a proxy that rewrites the download gave its application
 
 	// What earlier exchanges wrote and read, which the event leaves out.
 	writtenBefore, readBefore uint64
@@ -136,18 +138,31 @@ func (c *Conn) NextExchange() {
 	c.writtenBefore, c.readBefore, c.given = c.written, c.read, nil
 }
 
-// Rewrite is for a proxy that changes the download as it passes it on. A stream_reset event
-// then waits, even beyond Close, until the proxy calls gave with how many bytes its application got.
-func (c *Conn) Rewrite() (gave func(n uint64)) {
+// Hold is for a proxy, whose application may never get all that was read. A stream_reset event then waits, even
+// beyond Close, until the proxy calls settle. It does so once the application has everything, or after Abandon.
+func (c *Conn) Hold() (settle func()) {
 	c.client.mu.Lock()
 	defer c.client.mu.Unlock()
-	c.rewriting = true
-	return func(n uint64) {
+	c.holds++
+	return sync.OnceFunc(func() {
 		c.client.mu.Lock()
 		defer c.client.mu.Unlock()
-		if c.rewriting, c.given = false, &n; c.owed {
+		c.holds--
+		if c.owed {
 			c.logResetLocked()
 		}
+	})
+}
+
+// Rewrite is Hold for a proxy that changes the download as it passes it on. The event
+// waits until the proxy calls gave with how many bytes its application got.
+func (c *Conn) Rewrite() (gave func(n uint64)) {
+	settle := c.Hold()
+	return func(n uint64) {
+		c.client.mu.Lock()
+		c.given = &n
+		c.client.mu.Unlock()
+		settle()
 	}
 }
 
@@ -169,12 +184,16 @@ func (c *Conn) Doubt(fewer, more uint64) {
 	c.fewer, c.more = fewer, more
 }
 
-func (c *Conn) inDoubtLocked() bool { return c.fewer > 0 || c.more > 0 }
+// inDoubtLocked ignores a doubt that can only be about the proxy's own greeting.
+func (c *Conn) inDoubtLocked() bool {
+	passedAny := c.read > 0 || c.given != nil
+	return passedAny && (c.fewer > 0 || c.more > 0)
+}
 
 // Abandon is Abort for a proxy that has lost its application, and so never
 // passes on the last lost bytes that it read. The stream_reset event states what
 // the application did get. There is one even if the stream had arrived whole,
-// and a second if the first stated too much. After Close, it only corrects the count.
+// and without Hold a second if the first stated too much. After Close, it only corrects the count.
 func (c *Conn) Abandon(lost uint64) error {
 	now := c.client.lock()
 	defer c.client.unlock(now)
@@ -241,7 +260,8 @@ func (c *Conn) resetLocked(e *session.ResetError) {
 }
 
 func (c *Conn) logResetLocked() {
-	if c.owed = c.rewriting; c.owed || c.to.IsLookUp() { // a look-up is no program's stream
+	c.owed = c.holds > 0
+	if c.owed || c.to.IsLookUp() { // a look-up is no program's stream
 		return
 	}
 	reset := c.reset.Reset

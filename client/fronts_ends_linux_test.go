@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -66,6 +67,41 @@ func TestACancelledDownloadStatesWhatItsProgramGot(t *testing.T) {
 			if e := testkit.Receive(t, p.resets); e.DownDelivered != uint64(queued) {
 				t.Errorf("the program had %d bytes; the event says %+v", queued, *e.Reset)
 			}
+		})
+	}
+}
+
+// drops returns how many packets c's socket has dropped.
+func drops(c *net.TCPConn) (n uint32) {
+	control(c, func(fd int) { // that struct has room for the counters
+		info := testkit.Must(unix.GetsockoptTCPInfo(fd, unix.SOL_SOCKET, unix.SO_MEMINFO))
+		n = (*[unix.SK_MEMINFO_VARS]uint32)(unsafe.Pointer(info))[unix.SK_MEMINFO_DROPS]
+	})
+	return n
+}
+
+func TestNoEventCountsWhatItsProgramHasYetToGet(t *testing.T) {
+	testkit.Slow(t)
+	testkit.NeedTCPFilters(t)
+	for name, open := range ways {
+		t.Run(name, func(t *testing.T) {
+			p, deaf := startProxy(t), make(chan struct{})
+			c := open(p, 0, func(c *net.TCPConn) {
+				<-deaf
+				_, _ = c.Write(reply(2000, 1000))
+				resetOnceAcknowledged(c)
+			})
+			control(c, func(fd int) { testkit.Check(t, testkit.Deafen(fd)) })
+			close(deaf)
+			testkit.Eventually(t, "the stream is cut", func() bool { s := p.Status(); return s.BytesReceived > 1000 && s.Streams == 0 })
+			testkit.Eventually(t, "the client's kernel resends", func() bool { return drops(c) > 3 })
+			testkit.Check(t, c.SetLinger(0))
+			c.Close()
+			if e := testkit.Receive(t, p.resets); e.DownDelivered != 0 {
+				t.Errorf("the program had no byte; the event says %+v", *e.Reset)
+			}
+			p.stop()
+			p.resets.expectNone(t)
 		})
 	}
 }

@@ -58,6 +58,7 @@ type Pair struct {
 	end     appEnd
 	cutApp  func() (acked uint64)
 	settle  func()        // ends what Rewrite began
+	unhold  func()        // lets the stream state how far it got
 	missed  uint64        // bytes that app's socket took, and a cut kept from the application
 	refused atomic.Bool   // the application has written to a stream that is cut
 	unread  atomic.Uint64 // bytes of the download that app's socket did not take
@@ -96,7 +97,10 @@ type accountable interface {
 
 // Join pairs app with far. When ctx ends, they have stopGrace to finish.
 func Join(ctx context.Context, app App, far Stream) *Pair {
-	p := &Pair{app: app, far: far, stopping: ctx, cutApp: sync.OnceValue(app.Cut), settle: func() {}}
+	p := &Pair{app: app, far: far, stopping: ctx, cutApp: sync.OnceValue(app.Cut), settle: func() {}, unhold: func() {}}
+	if far, ok := far.(interface{ Hold() func() }); ok {
+		p.unhold = far.Hold()
+	}
 	p.ctx, p.tearDown = context.WithCancelCause(context.WithoutCancel(ctx))
 	giveBack := func() {}
 	if c, ok := app.(*Conn); ok {
@@ -107,7 +111,13 @@ func Join(ctx context.Context, app App, far Stream) *Pair {
 		}
 	}
 	unwatch := context.AfterFunc(ctx, p.stop)
-	p.release = sync.OnceFunc(func() { unwatch(); p.tearDown(errLeft); p.settle(); giveBack() })
+	p.release = sync.OnceFunc(func() {
+		unwatch()
+		p.tearDown(errLeft)
+		p.settle()
+		p.unhold()
+		giveBack()
+	})
 	return p
 }
 
@@ -265,6 +275,9 @@ func (p *Pair) stateDoubt(acked uint64) {
 func (p *Pair) Cut() {
 	defer p.release()
 	if p.Drain() {
+		if tcpsock.Exact() { // the count is final, and the reader may take long
+			p.unhold()
+		}
 		p.awaitReader()
 	}
 	acked := p.cutApp()
