@@ -26,19 +26,35 @@ func main() {
 	flags := flag.NewFlagSet("", flag.ContinueOnError)
 	background := flags.Bool("background", false, "do not open the status page")
 	quit := flags.Bool("quit", false, "end the running app, and put the system's proxy back")
+	setFor := flags.String("set-policies", "", "for the installer: keep this user's calls inside the proxy")
+	removeFor := flags.String("remove-policies", "", "for the uninstaller: undo --set-policies")
 	err := flags.Parse(os.Args[1:])
 	if err == nil && flags.NArg() > 0 {
 		err = errors.New("it takes only --background or --quit; paste a link into its page")
 	}
-	if err == nil {
+	switch {
+	case err != nil:
+	case *setFor != "":
+		err = changePolicies(*setFor, desktop.SetCallPolicies)
+	case *removeFor != "":
+		err = changePolicies(*removeFor, desktop.RemoveCallPolicies)
+	default:
 		err = run(*background, *quit)
 	}
 	if err != nil {
-		if !*quit { // the installer says it
+		if !*quit && *setFor == "" && *removeFor == "" { // the installer says it
 			complain(texts.Match(desktop.Windows{}.Languages()...), "desktop_cannot_start", err)
 		}
 		os.Exit(1)
 	}
+}
+
+func changePolicies(user string, change func(desktop.Policies) error) error {
+	policies, err := desktop.PoliciesOf(user)
+	if err != nil {
+		return err
+	}
+	return change(policies)
 }
 
 func run(background, quit bool) error {

@@ -1,6 +1,6 @@
 ; The Windows app's installer. "make windows" defines VERSION, APP and OUT.
-; It installs for one user, so it needs no administrator. It registers no handler
-; for larchway:// links, since any web page could then hand the app one.
+; It installs for one user, so only the browsers' policies need an administrator. It registers
+; no handler for larchway:// links, since any web page could then hand the app one.
 
 Target amd64-unicode
 Name Larchway
@@ -37,6 +37,9 @@ BrandingText "Larchway ${VERSION}"
   !insertmacro MUI_LANGUAGE ${LANGUAGE}
   !insertmacro Text ${LANGUAGE} ${TAG} installer_forget
   !insertmacro Text ${LANGUAGE} ${TAG} installer_cannot_quit
+  !insertmacro Text ${LANGUAGE} ${TAG} installer_ask_calls
+  !insertmacro Text ${LANGUAGE} ${TAG} installer_calls_leak
+  !insertmacro Text ${LANGUAGE} ${TAG} installer_policies_stay
 !macroend
 !insertmacro Language English en
 !insertmacro Language Russian ru
@@ -61,6 +64,19 @@ BrandingText "Larchway ${VERSION}"
   ${EndIf}
 !macroend
 
+; Policies has the app set or remove the browsers' policies. $0 is then 0 if they are as wanted.
+!macro Policies CHANGE
+  ExpandEnvStrings $1 '--${CHANGE}-policies "%USERDOMAIN%\%USERNAME%"'
+  StrCpy $0 1
+  ExecWait '"$INSTDIR\Larchway.exe" $1' $0
+!macroend
+
+; ElevatedPolicies follows a Policies that failed. An elevated program's outcome is not reported, so it looks again.
+!macro ElevatedPolicies CHANGE
+  ExecShellWait runas "$INSTDIR\Larchway.exe" $1
+  !insertmacro Policies ${CHANGE}
+!macroend
+
 Section
   !insertmacro RemoveApp
   SetOutPath "$INSTDIR"
@@ -77,9 +93,25 @@ Section
   WriteRegStr HKCU "${UNINSTALL_KEY}" QuietUninstallString '"$INSTDIR\Uninstall.exe" /S'
   WriteRegDWORD HKCU "${UNINSTALL_KEY}" NoModify 1
   WriteRegDWORD HKCU "${UNINSTALL_KEY}" NoRepair 1
+
+  !insertmacro Policies set
+  ${If} $0 != 0
+  ${AndIf} ${Cmd} `MessageBox MB_YESNO|MB_ICONQUESTION "$(installer_ask_calls)" /SD IDYES IDYES`
+    !insertmacro ElevatedPolicies set
+  ${EndIf}
+  ${If} $0 != 0
+    MessageBox MB_OK|MB_ICONEXCLAMATION "$(installer_calls_leak)" /SD IDOK
+  ${EndIf}
 SectionEnd
 
 Section Uninstall
+  !insertmacro Policies remove
+  ${If} $0 != 0
+    !insertmacro ElevatedPolicies remove
+  ${EndIf}
+  ${If} $0 != 0
+    MessageBox MB_OK|MB_ICONEXCLAMATION "$(installer_policies_stay)" /SD IDOK
+  ${EndIf}
   !insertmacro RemoveApp
   ; A link may be hard to get again, so it goes only if the user says so.
   ${If} ${Cmd} `MessageBox MB_YESNO|MB_DEFBUTTON2|MB_ICONQUESTION "$(installer_forget)" /SD IDNO IDYES`

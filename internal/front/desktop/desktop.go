@@ -42,10 +42,6 @@ type System interface {
 	// Proxies returns the proxy setting of each connection that has one of its own, by name.
 	Proxies() (map[string]Proxy, error)
 	SetProxy(connection string, p Proxy) error
-	// Policy returns fs.ErrNotExist for one that is not set.
-	Policy(Policy) (string, error)
-	SetPolicy(p Policy, value string) error
-	RemovePolicy(Policy) error
 	// StartsAtLogin reports what SetStartAtLogin last set.
 	StartsAtLogin() bool
 	SetStartAtLogin(bool) error

@@ -22,12 +22,10 @@ import (
 )
 
 type fakeSystem struct {
-	mu             sync.Mutex
-	proxies        map[string]Proxy
-	policies       map[Policy]string
-	guardsPolicies bool
-	atLogin, once  bool
-	refuses        string // a connection that cannot be changed
+	mu            sync.Mutex
+	proxies       map[string]Proxy
+	atLogin, once bool
+	refuses       string // a connection that cannot be changed
 }
 
 var usersOwn = map[string]Proxy{
@@ -36,7 +34,7 @@ var usersOwn = map[string]Proxy{
 }
 
 func newSystem() *fakeSystem {
-	return &fakeSystem{proxies: maps.Clone(usersOwn), policies: map[Policy]string{}, refuses: "none"}
+	return &fakeSystem{proxies: maps.Clone(usersOwn), refuses: "none"}
 }
 
 func (s *fakeSystem) Proxies() (map[string]Proxy, error) {

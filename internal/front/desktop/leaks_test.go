@@ -1,6 +1,7 @@
 package desktop
 
 import (
+	"errors"
 	"maps"
 	"net/netip"
 	"os"
@@ -10,53 +11,76 @@ import (
 	"larchway.example/larchway/internal/base/testkit"
 )
 
-func (s *fakeSystem) Policy(p Policy) (string, error) {
-	if value, ok := s.policies[p]; ok {
+type fakePolicies struct {
+	values   map[Policy]string
+	elevated bool
+}
+
+func (f *fakePolicies) Get(p Policy) (string, error) {
+	if value, ok := f.values[p]; ok {
 		return value, nil
 	}
 	return "", os.ErrNotExist
 }
 
-func (s *fakeSystem) SetPolicy(p Policy, value string) error {
-	if s.guardsPolicies {
+func (f *fakePolicies) Set(p Policy, value string) error {
+	if !f.elevated {
 		return os.ErrPermission
 	}
-	s.policies[p] = value
+	f.values[p] = value
 	return nil
 }
 
-func (s *fakeSystem) RemovePolicy(p Policy) error {
-	delete(s.policies, p)
+func (f *fakePolicies) Remove(p Policy) error {
+	if !f.elevated {
+		return os.ErrPermission
+	}
+	delete(f.values, p)
 	return nil
 }
 
-func TestPoliciesAreSetAndOnlyTheAppsOwnGoAfterACrash(t *testing.T) {
-	dir, system := t.TempDir(), newSystem()
+func TestPoliciesAreSetAndOnlyTheAppsOwnAreRemoved(t *testing.T) {
 	chrome, chromium := Policy{`Google\Chrome`, "WebRtcIPHandling"}, Policy{"Chromium", "WebRtcIPHandling"}
-	system.policies[chrome] = proxiedCallsOnly
-	for port := range 2 { // each run crashes
-		testkit.Check(t, newSystemProxy(dir, system, port).take())
-		if !maps.Equal(system.policies, callPolicies) {
-			t.Fatalf("while the app runs, the policies are %v", system.policies)
+	f := &fakePolicies{values: map[Policy]string{chrome: proxiedCallsOnly}, elevated: true}
+	testkit.Check(t, SetCallPolicies(f))
+	for p, want := range callPolicies {
+		if f.values[p] != want {
+			t.Errorf("%v is %q", p, f.values[p])
 		}
 	}
-	system.policies[chromium] = "default"
-	testkit.Check(t, Quit(t.Context(), dir, system))
-	if !maps.Equal(system.policies, map[Policy]string{chrome: proxiedCallsOnly, chromium: "default"}) {
-		t.Errorf("afterwards they are %v", system.policies)
+	f.values[chromium] = "default"
+	testkit.Check(t, RemoveCallPolicies(f))
+	if !maps.Equal(f.values, map[Policy]string{chrome: proxiedCallsOnly, chromium: "default"}) {
+		t.Errorf("afterwards they are %v", f.values)
 	}
 }
 
-func TestTheProxyIsTakenThoughPoliciesAreRefused(t *testing.T) {
-	system := newSystem()
-	system.guardsPolicies = true
-	proxy := newSystemProxy(t.TempDir(), system, 1)
-	testkit.Check(t, proxy.take())
-	if !proxy.held() {
-		t.Error("it is not held")
+// The installer asks for an administrator only after a refusal.
+func TestPoliciesAreRefusedOnlyIfThereIsSomethingToChange(t *testing.T) {
+	f := &fakePolicies{values: map[Policy]string{}}
+	testkit.Check(t, RemoveCallPolicies(f))
+	for _, change := range []func(Policies) error{SetCallPolicies, RemoveCallPolicies} {
+		if err := change(f); !errors.Is(err, os.ErrPermission) {
+			t.Errorf("with no elevation, a change returned %v", err)
+		}
+		f.elevated = true
+		testkit.Check(t, change(f))
+		f.elevated = false
+		testkit.Check(t, change(f))
 	}
-	testkit.Check(t, proxy.restore())
-	system.expect(t, usersOwn)
+}
+
+func TestCallsStayInsideThoughNoAdministratorAgrees(t *testing.T) {
+	testkit.KnownIssue(t, `no browser has its policy`, "on Windows, a page can learn the user's address by WebRTC if no administrator let the installer set policies")
+	f := &fakePolicies{values: map[Policy]string{}}
+	err := SetCallPolicies(f)
+	if len(f.values) > 0 {
+		return
+	}
+	if !errors.Is(err, os.ErrPermission) {
+		t.Fatalf("the installer would give no notice, since it is told %v", err)
+	}
+	t.Error("no browser has its policy")
 }
 
 func TestOnlyThisComputerBypassesTheApp(t *testing.T) {

@@ -1,12 +1,26 @@
 package desktop
 
-import "golang.org/x/sys/windows/registry"
+import (
+	"fmt"
 
-const policiesKey = `Software\Policies\`
+	"golang.org/x/sys/windows"
+	"golang.org/x/sys/windows/registry"
+)
 
-// Policy implements System.
-func (Windows) Policy(p Policy) (string, error) {
-	key, err := registry.OpenKey(registry.CURRENT_USER, policiesKey+p.Key, registry.QUERY_VALUE)
+// registryPolicies is the path of a user's policies under HKEY_USERS.
+type registryPolicies string
+
+// PoliciesOf takes a user's name, as DOMAIN\NAME, since an elevated program may run as another user.
+func PoliciesOf(user string) (Policies, error) {
+	sid, _, _, err := windows.LookupSID("", user)
+	if err != nil {
+		return nil, fmt.Errorf("the user %q: %w", user, err)
+	}
+	return registryPolicies(sid.String() + `\Software\Policies\`), nil
+}
+
+func (r registryPolicies) Get(p Policy) (string, error) {
+	key, err := registry.OpenKey(registry.USERS, string(r)+p.Key, registry.QUERY_VALUE)
 	if err != nil {
 		return "", err
 	}
@@ -15,9 +29,8 @@ func (Windows) Policy(p Policy) (string, error) {
 	return value, err
 }
 
-// SetPolicy implements System.
-func (Windows) SetPolicy(p Policy, value string) error {
-	key, _, err := registry.CreateKey(registry.CURRENT_USER, policiesKey+p.Key, registry.SET_VALUE)
+func (r registryPolicies) Set(p Policy, value string) error {
+	key, _, err := registry.CreateKey(registry.USERS, string(r)+p.Key, registry.SET_VALUE)
 	if err != nil {
 		return err
 	}
@@ -25,9 +38,8 @@ func (Windows) SetPolicy(p Policy, value string) error {
 	return key.SetStringValue(p.Name, value)
 }
 
-// RemovePolicy implements System.
-func (Windows) RemovePolicy(p Policy) error {
-	key, err := registry.OpenKey(registry.CURRENT_USER, policiesKey+p.Key, registry.SET_VALUE)
+func (r registryPolicies) Remove(p Policy) error {
+	key, err := registry.OpenKey(registry.USERS, string(r)+p.Key, registry.SET_VALUE)
 	if err != nil {
 		return err
 	}

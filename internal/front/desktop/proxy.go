@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -43,8 +42,6 @@ type loan struct {
 	// Servers are the addresses that the app has set. It may have another after a crash.
 	Servers []string         `json:"servers"`
 	Former  map[string]Proxy `json:"former"` // by connection
-	// Policies were vacant when the app set them.
-	Policies []Policy `json:"policies,omitempty"`
 }
 
 func newSystemProxy(dir string, system System, port int) systemProxy {
@@ -57,7 +54,6 @@ func (s systemProxy) read() (loan, error) {
 	switch err := statefile.Load(s.path, fileVersion, &l); {
 	case errors.Is(err, statefile.ErrDamaged):
 		l.Servers = []string{s.server} // what was there is lost, but a dead proxy must not stay
-		l.Policies = slices.Collect(maps.Keys(callPolicies))
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return l, err
 	}
@@ -82,17 +78,11 @@ func (s systemProxy) take() error {
 	if !slices.Contains(l.Servers, s.server) {
 		l.Servers = append(l.Servers, s.server)
 	}
-	vacant := vacantPolicies(s.system)
-	for _, p := range vacant {
-		if !slices.Contains(l.Policies, p) {
-			l.Policies = append(l.Policies, p)
-		}
-	}
 	if err := statefile.Save(s.path, fileVersion, l); err != nil {
 		return err
 	}
 	// After a loss of power, browsers would be offline until somebody thought of starting the app.
-	err = errors.Join(s.system.SetStartOnce(true), setPolicies(s.system, vacant))
+	err = s.system.SetStartOnce(true)
 	for connection, p := range current {
 		err = errors.Join(err, s.system.SetProxy(connection, Proxy{useDirect | useServer, s.server, bypass, p.Script}))
 	}
@@ -106,7 +96,6 @@ func (s systemProxy) restore() error {
 		return err
 	}
 	current, err := s.system.Proxies()
-	err = errors.Join(err, removePolicies(s.system, l.Policies))
 	for connection, p := range current {
 		if slices.Contains(l.Servers, p.Server) {
 			former, known := l.Former[connection]

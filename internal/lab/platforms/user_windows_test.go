@@ -75,6 +75,9 @@ func TestAUsersWholeDay(t *testing.T) {
 	}
 
 	u.run(os.Getenv(setupVariable), "/S")
+	if !callsStayInside() {
+		t.Error("the installer has set no policy")
+	}
 	app := u.open()
 	expectRestored("a start with no link")
 	u.expectSite(direct)
@@ -124,6 +127,9 @@ func TestAUsersWholeDay(t *testing.T) {
 		return errors.Is(err, fs.ErrNotExist)
 	})
 	expectRestored("uninstalling")
+	if callsStayInside() {
+		t.Error("the policy is still set")
+	}
 	if hasValue("Run", "Larchway") || hasValue(`Uninstall\Larchway`, "DisplayName") {
 		t.Error("the registry still names the app")
 	}
@@ -193,6 +199,11 @@ func (u *user) expectSite(want string) {
 	if !bytes.HasPrefix(way, []byte(want)) {
 		u.Fatalf("the site was reached %s (%v), want %s", way, err, want)
 	}
+}
+
+func callsStayInside() bool {
+	said, _ := exec.Command("reg", "query", `HKCU\Software\Policies\Microsoft\Edge`, "/v", "WebRtcLocalhostIpHandling").Output()
+	return bytes.Contains(said, []byte("disable_non_proxied_udp"))
 }
 
 func hasValue(path, name string) bool {
