@@ -23,6 +23,9 @@ const (
 	orphanTimeout = 15 * time.Minute
 )
 
+// settleWait is how long a stream_reset event waits for a proxy's application to take the last bytes.
+const settleWait = 500 * time.Millisecond
+
 // ending is how far a Conn's stream is from being over. Client.mu guards it.
 type ending struct {
 	delivered   bool // the destination has the whole upload, and its end
@@ -37,10 +40,10 @@ type ending struct {
 	passedOn    *uint64 // what Abandon gave for the download's offset
 	fewer, more uint64  // what Doubt gave
 
-	// While a proxy holds the event back, it is only owed.
-	holds int
-	owed  bool
-	given *uint64 // what a proxy that rewrites the download gave its application
+	// While a proxy rewrites the download, an event is only owed. It then states what was given.
+	rewriting, owed bool
+	given           *uint64
+	holds           int // calls of Hold that are not settled
 
 	// What earlier exchanges wrote and read, which the event leaves out.
 	writtenBefore, readBefore uint64
@@ -138,8 +141,9 @@ func (c *Conn) NextExchange() {
 	c.writtenBefore, c.readBefore, c.given = c.written, c.read, nil
 }
 
-// Hold is for a proxy, whose application may never get all that was read. A stream_reset event then waits, even
-// beyond Close, until the proxy calls settle. It does so once the application has everything, or after Abandon.
+// Hold is for a proxy, whose application may never get all that arrived. The proxy calls settle once
+// the application has everything, or after Abandon. A stream_reset event waits for that, but not for
+// an application that has paused: it then says that its count is pending.
 func (c *Conn) Hold() (settle func()) {
 	c.client.mu.Lock()
 	defer c.client.mu.Unlock()
@@ -154,15 +158,18 @@ func (c *Conn) Hold() (settle func()) {
 	})
 }
 
-// Rewrite is Hold for a proxy that changes the download as it passes it on. The event
-// waits until the proxy calls gave with how many bytes its application got.
+// Rewrite is for a proxy that changes the download as it passes it on. A stream_reset event
+// then waits, even beyond Close, until the proxy calls gave with how many bytes its application got.
 func (c *Conn) Rewrite() (gave func(n uint64)) {
-	settle := c.Hold()
+	c.client.mu.Lock()
+	defer c.client.mu.Unlock()
+	c.rewriting = true
 	return func(n uint64) {
 		c.client.mu.Lock()
-		c.given = &n
-		c.client.mu.Unlock()
-		settle()
+		defer c.client.mu.Unlock()
+		if c.rewriting, c.given = false, &n; c.owed {
+			c.logResetLocked()
+		}
 	}
 }
 
@@ -193,7 +200,7 @@ func (c *Conn) inDoubtLocked() bool {
 // Abandon is Abort for a proxy that has lost its application, and so never
 // passes on the last lost bytes that it read. The stream_reset event states what
 // the application did get. There is one even if the stream had arrived whole,
-// and without Hold a second if the first stated too much. After Close, it only corrects the count.
+// and a second if the first stated too much. After Close, it only corrects the count.
 func (c *Conn) Abandon(lost uint64) error {
 	now := c.client.lock()
 	defer c.client.unlock(now)
@@ -259,12 +266,33 @@ func (c *Conn) resetLocked(e *session.ResetError) {
 	c.endLocked()
 }
 
+// pendingLocked reports that a proxy has yet to say what its application got.
+func (c *Conn) pendingLocked() bool { return c.holds > 0 && c.passedOn == nil }
+
 func (c *Conn) logResetLocked() {
-	c.owed = c.holds > 0
+	if !c.pendingLocked() {
+		c.stateResetLocked()
+		return
+	}
+	c.owed = true
+	time.AfterFunc(settleWait, func() {
+		c.client.mu.Lock()
+		defer c.client.mu.Unlock()
+		if c.owed {
+			c.stateResetLocked()
+		}
+	})
+}
+
+func (c *Conn) stateResetLocked() {
+	c.owed = c.rewriting
 	if c.owed || c.to.IsLookUp() { // a look-up is no program's stream
 		return
 	}
 	reset := c.reset.Reset
+	if c.pendingLocked() {
+		reset.DownExact, reset.DownPending = false, true
+	}
 	if c.passedOn != nil {
 		reset.DownDelivered = *c.passedOn
 	}

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -71,39 +70,35 @@ func TestACancelledDownloadStatesWhatItsProgramGot(t *testing.T) {
 	}
 }
 
-// drops returns how many packets c's socket has dropped.
-func drops(c *net.TCPConn) (n uint32) {
-	control(c, func(fd int) { // that struct has room for the counters
-		info := testkit.Must(unix.GetsockoptTCPInfo(fd, unix.SOL_SOCKET, unix.SO_MEMINFO))
-		n = (*[unix.SK_MEMINFO_VARS]uint32)(unsafe.Pointer(info))[unix.SK_MEMINFO_DROPS]
-	})
-	return n
+func TestAnEventIsNotExactWhileItsProgramMayYetGetLess(t *testing.T) {
+	testkit.Slow(t)
+	p := startProxy(t)
+	c := p.connect(func(c *net.TCPConn) { _, _ = c.Write(make([]byte, 450<<10)); resetOnceAcknowledged(c) })
+	testkit.Check(t, c.SetReadBuffer(32<<10))
+	first := testkit.Receive(t, p.resets)
+	p.stop()
+	got, _ := io.ReadAll(c)
+	if first.DownExact || !first.DownPending || first.DownDelivered <= uint64(len(got)) {
+		t.Errorf("the program was to read %d bytes; the first event says %+v", len(got), *first.Reset)
+	}
+	if e := testkit.Receive(t, p.resets); e.DownPending {
+		t.Errorf("the last event says %+v", *e.Reset)
+	}
 }
 
-func TestNoEventCountsWhatItsProgramHasYetToGet(t *testing.T) {
-	testkit.Slow(t)
-	testkit.NeedTCPFilters(t)
-	for name, open := range ways {
-		t.Run(name, func(t *testing.T) {
-			p, deaf := startProxy(t), make(chan struct{})
-			c := open(p, 0, func(c *net.TCPConn) {
-				<-deaf
-				_, _ = c.Write(reply(2000, 1000))
-				resetOnceAcknowledged(c)
-			})
-			control(c, func(fd int) { testkit.Check(t, testkit.Deafen(fd)) })
-			close(deaf)
-			testkit.Eventually(t, "the stream is cut", func() bool { s := p.Status(); return s.BytesReceived > 1000 && s.Streams == 0 })
-			testkit.Eventually(t, "the client's kernel resends", func() bool { return drops(c) > 3 })
-			testkit.Check(t, c.SetLinger(0))
-			c.Close()
-			if e := testkit.Receive(t, p.resets); e.DownDelivered != 0 {
-				t.Errorf("the program had no byte; the event says %+v", *e.Reset)
-			}
-			p.stop()
-			p.resets.expectNone(t)
-		})
+func TestAHeldEventIsExactOnceItIsSettled(t *testing.T) {
+	p := startProxy(t)
+	near, far := pipe(t, p.Client)
+	settle := near.Hold()
+	ft.Send(t, far, "line")
+	ft.Expect(t, near, "line")
+	testkit.Check(t, near.Abort())
+	settle()
+	if e := testkit.Receive(t, p.resets); !e.DownExact || e.DownPending || e.DownDelivered != 4 {
+		t.Errorf("the event says %+v", *e.Reset)
 	}
+	p.stop()
+	p.resets.expectNone(t)
 }
 
 func TestABadAnswerIsNotBlamedOnTheProgram(t *testing.T) {

@@ -81,4 +81,7 @@ type Reset struct {
 	DownDelivered uint64 `json:"down_delivered"`
 	DownExact     bool   `json:"down_exact"`
 	DownAtMost    uint64 `json:"down_at_most,omitempty"`
+	// DownPending says that the program has paused, and DownDelivered is what it gets if
+	// it reads on. DownExact is then false. If it gets less, a second event says so.
+	DownPending bool `json:"down_pending,omitempty"`
 }
