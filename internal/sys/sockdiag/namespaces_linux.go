@@ -15,6 +15,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+const ownDir = "/proc/self/net"
+
 // maxRoutes is how much of a namespace's routes is searched for its addresses.
 const maxRoutes = 1 << 20
 
@@ -29,11 +31,11 @@ func namespacesByAddress() map[netip.Addr][]string {
 	seen := make(map[uint64]bool)
 	// Our own addresses are asked for, which spares the reading of a router's many routes.
 	var ours unix.Stat_t
-	if own, err := net.InterfaceAddrs(); err == nil && unix.Stat("/proc/self/net/tcp", &ours) == nil {
+	if own, err := net.InterfaceAddrs(); err == nil && unix.Stat(ownDir+"/tcp", &ours) == nil {
 		seen[ours.Ino] = true
 		for _, a := range own {
 			if subnet, err := netip.ParsePrefix(a.String()); err == nil {
-				add(subnet.Addr(), "/proc/self/net")
+				add(subnet.Addr(), ownDir)
 			}
 		}
 	}

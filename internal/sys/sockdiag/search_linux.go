@@ -35,7 +35,7 @@ func (s *Search) Orphan(c Connection, thorough bool) bool {
 	if !thorough || s.place == near || s.place == nowhere || !machineHasOrphans() {
 		return false
 	}
-	if s.place == far && tables.closesNone(s.ends.from.Addr()) {
+	if tables.closesNone(s.ends.from.Addr()) {
 		return false
 	}
 	return s.lookFar(time.Now()).Orphan

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net/netip"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -29,6 +30,8 @@ type tableCache struct {
 	// dirs is what the last scan of the processes found, which began at scannedAt.
 	dirs      map[netip.Addr][]string
 	scannedAt time.Time
+	// homes has the /proc/PID/net in which a peer at each address was last found. It needs no mu.
+	homes sync.Map
 }
 
 // A holder is the namespaces that have one address. As a rule there is one, or none.
@@ -64,25 +67,42 @@ func (c *tableCache) find(name string, e ends, since time.Time) (s Socket, ok bo
 		if c.scannedAt.Before(asked) { // an earlier scan may be older than the socket's namespace
 			c.scannedAt = time.Now()
 			c.dirs = namespacesByAddress()
+			c.forgetLostHomes()
 		}
 		h.dirs, h.scannedAt = c.dirs[addr], time.Now()
 		_ = h.read(name, addr) // a process that has just ended shows nothing
 	}
 	if rows := h.copies[name].rows[e]; len(rows) == 1 { // of two, we cannot tell which is our peer
+		if len(h.dirs) == 1 && h.dirs[0] != ownDir { // our own addresses may stand for others, by NAT
+			c.homes.Store(addr, h.dirs[0])
+		}
 		return rows[0], true
 	}
 	return s, false
 }
 
-// closesNone reports that no socket at addr is closing. It is for an address at which find has found one.
-func (c *tableCache) closesNone(addr netip.Addr) bool {
-	var dirs []string
-	c.mu.Lock()
-	if h := c.holders[addr]; h != nil {
-		dirs, h.usedAt = h.dirs, time.Now()
+// forgetLostHomes follows a scan.
+func (c *tableCache) forgetLostHomes() {
+	for addr := range c.homes.Range {
+		if len(c.dirs[addr.(netip.Addr)]) != 1 {
+			c.homes.Delete(addr)
+		}
 	}
-	c.mu.Unlock()
-	return len(dirs) == 1 && allEstablished(dirs[0])
+}
+
+// closesNone reports that no socket at addr is closing. It can tell once find has found one there.
+func (c *tableCache) closesNone(addr netip.Addr) bool {
+	home, ok := c.homes.Load(addr)
+	if !ok {
+		return false
+	}
+	dir := home.(string)
+	addrs, _ := addressesOf(dir) // a process that has ended has none
+	if !slices.Contains(addrs, addr) {
+		c.homes.Delete(addr)
+		return false
+	}
+	return allEstablished(dir)
 }
 
 // read copies the rows of a table whose sockets are at addr. It fails if a process has ended.

@@ -5,7 +5,6 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
-	"strconv"
 	"testing"
 	"time"
 
@@ -15,7 +14,6 @@ import (
 
 // A guest is a container with a connection to itself.
 type guest struct {
-	dir      string
 	listener net.Listener
 	conn     *net.TCPConn
 	ends     ends
@@ -33,7 +31,6 @@ func newGuest(t *testing.T, number byte) (g guest) {
 	resident := exec.CommandContext(t.Context(), "sleep", "600")
 	testkit.Check(t, box.Start(resident))
 	t.Cleanup(func() { _ = resident.Wait() })
-	g.dir = "/proc/" + strconv.Itoa(resident.Process.Pid) + "/net"
 	testkit.Check(t, box.Do(func() error {
 		g.listener = testkit.Must(net.ListenTCP("tcp4", &net.TCPAddr{IP: addr.AsSlice()}))
 		g.conn = testkit.Must(net.DialTCP("tcp4", nil, g.listener.Addr().(*net.TCPAddr)))
@@ -71,13 +68,18 @@ func TestManyGuestsShareTheirScansOfTheProcesses(t *testing.T) {
 func TestCountersShowThatNoSocketOfAGuestIsClosing(t *testing.T) {
 	g := newGuest(t, 101)
 	g.listener.Close()
-	testkit.Eventually(t, "both ends are established", func() bool { return allEstablished(g.dir) })
+	c, addr := tableCache{holders: make(map[netip.Addr]*holder)}, g.ends.from.Addr()
+	if c.closesNone(addr) {
+		t.Error("it vouches for a guest that it has not found")
+	}
+	c.find("tcp", g.ends, time.Now())
+	testkit.Eventually(t, "both ends are established", func() bool { return c.closesNone(addr) })
 	for sent := 0; sent == 0; {
 		testkit.Check(t, g.conn.SetDeadline(time.Now().Add(100*time.Millisecond)))
 		sent, _ = g.conn.Write(make([]byte, 32<<20))
 	}
 	g.conn.Close()
-	if allEstablished(g.dir) {
+	if c.closesNone(addr) {
 		t.Error("a closed socket with a backlog does not show")
 	}
 }
