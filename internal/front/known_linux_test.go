@@ -23,6 +23,11 @@ func TestAWriteAfterACutFailsThoughMuchIsUnread(t *testing.T) {
 	}
 	if _, err := io.WriteString(c, "message"); err == nil {
 		t.Error("a write succeeded 3 s after the cut")
+		go p.Refuse() // as the uploader does when it has read that
+		testkit.Receive(t, cut)
+		if _, err := io.WriteString(c, "another"); err == nil {
+			t.Error("the second write went through too")
+		}
 	}
 	c.Close()
 	testkit.Receive(t, cut)

@@ -99,7 +99,7 @@ func cutUnreadDownload(t *testing.T, c *net.TCPConn, p *front.Pair) {
 	go func() { p.Cut(); close(cut) }()
 	select {
 	case <-cut:
-		t.Fatal("the reset came behind unread bytes")
+		t.Error("the reset came behind unread bytes")
 	case <-time.After(500 * time.Millisecond):
 	}
 	if n, err := io.Copy(io.Discard, c); n != 10_000 || !errors.Is(err, syscall.ECONNRESET) {

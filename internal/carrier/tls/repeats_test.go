@@ -35,4 +35,10 @@ func TestAnOverrunPolicerIsNotTakenForTheLinksLoss(t *testing.T) {
 		}
 	}
 	t.Error("after 2 s at its limit, the window has not been cut")
+	for now := 4 * time.Second; now < 6*time.Second; now += testRTT {
+		if m.count(now, tally{since: now - testRTT, delivered: 10, lost: 30}, testRTT, false) && m.judge(now, testRTT, false) < 1 {
+			return
+		}
+	}
+	t.Error("it even goes on sending four times what passes")
 }

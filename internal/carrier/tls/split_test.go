@@ -111,6 +111,14 @@ func TestFullMessagesGiveLossyCarriersNoCommonRecordSize(t *testing.T) {
 		_, _, err := s.writeFirst(data, len(data), safeSegment4-recordOverhead)
 		testkit.Check(t, err)
 	}
+	for _, bundle := range r.bundles {
+		if len(bundle) > 1209 {
+			t.Errorf("a full message has grown from 1,209 to %d bytes", len(bundle))
+		}
+	}
+	if len(r.bundles) < 2 {
+		t.Fatalf("two messages made %d bundles", len(r.bundles))
+	}
 	if len(r.bundles) == 2 && len(r.bundles[0]) == len(r.bundles[1]) {
 		t.Errorf("each takes a bundle of %d bytes", len(r.bundles[0]))
 	}

@@ -21,7 +21,10 @@ func TestJitterIsNotTakenForANeighbour(t *testing.T) {
 func TestHeavyJitterOnAFastLinkIsNotTakenForANeighbour(t *testing.T) {
 	testkit.Long(t)
 	testkit.KnownIssue(t, `the mean queue was`, "on tls, jitter of 100 ms on a fast link can pass for a neighbour's queue")
-	if _, _, queue := (link{rate: 2.5e6, buffer: 1e6, loss: 0.02, jitter: 100 * time.Millisecond}).mean(4, 4); queue > 30*time.Millisecond {
+	_, _, queue := link{rate: 2.5e6, buffer: 1e6, loss: 0.02, jitter: 100 * time.Millisecond}.mean(4, 4)
+	if queue > 65*time.Millisecond {
+		t.Errorf("the queue has grown to %v, from 51 ms", queue)
+	} else if queue > 30*time.Millisecond {
 		t.Errorf("the mean queue was %v", queue)
 	}
 }

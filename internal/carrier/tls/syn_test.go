@@ -30,6 +30,10 @@ func TestADialIsNotReportedBeforeItsSYN(t *testing.T) {
 	testkit.Check(t, err)
 	defer c.Close()
 	if arrival != nil {
+		testkit.Check(t, server.SetDeadline(time.Now().Add(5*time.Second)))
+		late, err := server.Accept() // it may be reported early, but must not have been held back for good
+		testkit.Check(t, err)
+		late.Close()
 		t.Errorf("nothing had reached the server when the dial was reported: %v", arrival)
 	}
 }

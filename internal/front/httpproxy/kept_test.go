@@ -47,7 +47,12 @@ func TestUploadsTooFarApartToShareAStreamKeepTheRateOfCloses(t *testing.T) {
 	l, c, began := listen(t), ft.Dial(t, port), time.Now()
 	const streams = 100
 	for range streams {
-		testkit.Must(io.ReadAll(upload(t, c, l, nil, done)))
+		if rest := testkit.Must(io.ReadAll(upload(t, c, l, nil, done))); len(rest) > 0 {
+			t.Fatalf("a stream that was closed had %q more", rest)
+		}
+	}
+	if owed := -limiter.Tokens(); owed > 11 {
+		t.Errorf("%.0f closes are owed, and later uploads would wait for them all", owed)
 	}
 	if perSecond := streams / time.Since(began).Seconds(); perSecond > 40 {
 		t.Errorf("it closed streams at %.0f a second, and each rests a port at the exit", perSecond)

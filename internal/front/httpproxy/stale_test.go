@@ -1,8 +1,10 @@
 package httpproxy
 
 import (
+	"bufio"
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -20,6 +22,7 @@ import (
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/front"
 	ft "larchway.example/larchway/internal/front/fronttest"
+	"larchway.example/larchway/internal/sys/sockerr"
 )
 
 // A staleNetwork is also its first stream. Once that is down, it delivers nothing, and ends in reset.
@@ -97,7 +100,16 @@ func TestARequestThatMissedItsKeptStreamTakesANewOne(t *testing.T) {
 	testkit.KnownIssue(t, `it got no answer`, "in a flood of plain HTTP uploads, an outage that outlasts the server's idle limit resets those under way")
 	c, l := postOnAStaleStream(t, client.ResetError{Reason: "destination_reset", Reset: report.Reset{UpExact: true}}, "Content-Length: 4||end!", -1)
 	go http.Serve(l, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) })) //nolint:errcheck // it ends with l
-	if _, err := c.Read(make([]byte, 1)); err != nil {
-		t.Error("it got no answer:", err)
+	answer, err := http.ReadResponse(bufio.NewReader(c), nil)
+	switch {
+	case err == nil:
+		defer answer.Body.Close()
+		if answer.StatusCode != http.StatusOK {
+			t.Errorf("it was told %s", answer.Status)
+		}
+	case errors.Is(err, sockerr.ConnReset):
+		t.Error("it got no answer, but a reset")
+	default:
+		t.Error("it was not even reset, and so would not try again:", err)
 	}
 }
