@@ -5,10 +5,19 @@ The list now has only this computer. The app itself dials a name with no dot dir
 
 **The port was 1080,** where any program or page would look first. A new installation takes the port that the system offers, and keeps it. An old one keeps its port, since messengers may be set to it.
 
-**Any page could learn the user's address by WebRTC.** While it has the system's proxy, the app now sets a policy for Chrome, Chromium, Brave, Edge and Firefox.
-It sets only values that were absent, records them on the disk first, and removes them with the proxy, also after a crash.
+**Any page could learn the user's address by WebRTC.** A policy stops that in Chrome, Chromium, Brave, Edge and Firefox.
+Chromium's `policy_loader_win.cc` reads policies from the user's part of the registry as well as the machine's. We did not find Firefox's loader, and know only its key, `Software\Policies\Mozilla\Firefox`.
+By every account that we found, a user can only read their own `Software\Policies`.
 
-That is not yet a whole cure. As far as we know, Windows lets only an elevated program write under a user's `Software\Policies`, and the app asks for no elevation. When it is refused, it goes on without the policies.
-An elevated step in the installer could open those keys to the user, but then any of the user's programs could set any policy of the browser. We did not build that without a Windows to try it on.
+| Option | Outcome |
+|---|---|
+| The app sets the policies while it is connected | Built first, and replaced. It is refused unless the app runs elevated. Microsoft also says that Edge reads this policy only when it starts, which is usually before the app connects. |
+| The installer opens those keys to the user | Not built. Any of the user's programs could then set any policy of the browser. |
+| The app edits each browser's preferences | Not built. A running browser writes its own copy back, and a profile that is made later has none. |
+| The installer sets them in one elevated step, until the app is uninstalled | Kept. The price is that Chromium's calls use TCP even with no tunnel, which the installer says before it asks. |
 
-The logic is tested against a stand-in for the system. No real Windows, and no browser that reads these policies, was run.
+The elevated step may run as another user, so it is given the user's name. It sets only values that were absent, and leaves a receipt for each, by which the uninstaller removes only those.
+Both first try with no elevation, so an upgrade asks nothing.
+
+**What is left.** If no administrator agrees, the leak stays, and the installer says so. Microsoft's page for `WebRtcLocalhostIpHandling` says that it does not apply to a profile with a Microsoft account.
+The status page tests the browser that shows it. Under Wine the installer sets the policies and the uninstaller removes them. Wine refuses nothing, so the request for elevation has never run, and no browser has read these keys.
