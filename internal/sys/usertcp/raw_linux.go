@@ -47,6 +47,7 @@ type rawSocket struct {
 	route route
 	file  *os.File
 	conn  syscall.RawConn
+	icmp  *os.File // see heedICMP; nil over IPv4
 
 	mu   sync.Mutex
 	taps map[peer]*tap
@@ -143,6 +144,9 @@ func openRaw(r route) (*rawSocket, error) {
 		unix.BindToDevice(fd, r.device),
 		unix.Bind(fd, sockaddr(r.local)),
 	)
+	if err == nil && r.local.Is6() {
+		s.icmp, err = heedICMP(r)
+	}
 	if err != nil {
 		s.file.Close()
 		return nil, err
@@ -154,6 +158,29 @@ func openRaw(r route) (*rawSocket, error) {
 	return s, nil
 }
 
+// heedICMP returns a socket that is never read. Over IPv6, the kernel learns a path's size from ICMP only for a raw
+// socket that asks for errors. Those would fill its buffer and fail its sends, so the one with the segments does not ask.
+func heedICMP(r route) (*os.File, error) {
+	fd, err := unix.Socket(unix.AF_INET6, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.IPPROTO_TCP)
+	if err != nil {
+		return nil, os.NewSyscallError("raw socket", err)
+	}
+	file := os.NewFile(uintptr(fd), "icmp")
+	err = errors.Join(
+		attach(fd, bpf.RetConstant{}),
+		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, 0),
+		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_MARK, r.mark),
+		unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_RECVERR, 1),
+		unix.BindToDevice(fd, r.device),
+		unix.Bind(fd, sockaddr(r.local)),
+	)
+	if err != nil {
+		file.Close()
+		return nil, err
+	}
+	return file, nil
+}
+
 // updateLocked changes a socket's taps and its filter, and closes it if none is left.
 func (s *rawSocket) updateLocked(change func(map[peer]*tap)) (err error) {
 	s.mu.Lock()
@@ -161,6 +188,9 @@ func (s *rawSocket) updateLocked(change func(map[peer]*tap)) (err error) {
 	s.mu.Unlock()
 	if len(s.taps) == 0 {
 		rawSockets.all = slices.DeleteFunc(rawSockets.all, func(other *rawSocket) bool { return other == s })
+		if s.icmp != nil {
+			s.icmp.Close()
+		}
 		return s.file.Close()
 	}
 	closed := s.conn.Control(func(fd uintptr) { err = attach(int(fd), s.filter()...) })
