@@ -384,6 +384,11 @@ func (r Report) String() string {
 	return b.String()
 }
 
+func (s story) boundSecondReset(source string, least, most int64) {
+	e := s["second reset"].Event
+	e.Source, e.DownDelivered, e.DownAtMost = source, least, most
+}
+
 func TestAnHonestRunExercisesEveryClause(t *testing.T) {
 	if r := honest().check(t); r.Err("P1", "P2", "P3", "P4", "P5", "recovery", "carriers") != nil {
 		t.Error(r)
@@ -404,6 +409,9 @@ var doctored = []struct {
 	{"a reset that is not logged", p1Stated, func(s story) { delete(s, "first reset") }},
 	{"one log line for two resets", p1Stated, func(s story) { s.stream("twin", "fetch", 129, 133, history.Reset) }},
 	{"a bound where the download offset can be exact", p1Down, func(s story) { s["second reset"].Event.DownAtMost = 6000 }},
+	{"a bound for the machine's own program under --tun", p1Down, func(s story) { s.boundSecondReset("192.0.0.6:4000", 4000, 6000) }},
+	{"bounds below what a remote program read", p1Down, func(s story) { s.boundSecondReset("192.168.1.7:4000", 4000, 4999) }},
+	{"bounds above what a remote program read", p1Down, func(s story) { s.boundSecondReset("192.168.1.7:4000", 5001, 6000) }},
 	{"a download offset that is off by one", p1Down, func(s story) { s["second reset"].Event.DownDelivered++ }},
 	{"an upload offset above what arrived", p1Up, func(s story) { s["second reset"].Event.UpDelivered++ }},
 	{"an upload offset below a confirm", p1Up, func(s story) { e := s["second reset"].Event; e.UpDelivered, e.UpExact = 899, false }},

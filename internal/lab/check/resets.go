@@ -3,6 +3,7 @@ package check
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 	"time"
 
 	"larchway.example/larchway/internal/lab/history"
@@ -86,10 +87,13 @@ func admitsRead(reset *history.Event, read int64) bool {
 	return reset.DownDelivered <= read && read <= max(reset.DownDelivered, reset.DownAtMost)
 }
 
+// deviceAddrs are those that a program on the client's own machine has under --tun.
+var deviceAddrs = []netip.Addr{netip.MustParseAddr("192.0.0.6"), netip.MustParseAddr("fd4c:6172:6368::1")}
+
 // isRemote reports whether an application's address may be another machine's, or a guest's.
 func isRemote(source string) bool {
 	addr, err := netip.ParseAddrPort(source)
-	return err == nil && !addr.Addr().IsLoopback()
+	return err == nil && !addr.Addr().IsLoopback() && !slices.Contains(deviceAddrs, addr.Addr())
 }
 
 // misstated returns the clause that reset breaks if it belongs to app, and how.
