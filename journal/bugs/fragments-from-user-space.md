@@ -9,7 +9,9 @@ An outage looks just like that, so it tries one larger segment at once, and agai
 
 | Option | Outcome |
 |---|---|
-| Listen for ICMP | Not built. A path that narrows in silence needs the other method anyway. The price is a pause of a second or more that ICMP would have spared. |
+| Losses alone | Built first. The pause of over a second cost a carrier, where ICMP spares the kernel's TCP both. It stays for paths that narrow in silence. |
+| Also heed the kernel's refusal | Kept. ICMP leaves the size in the kernel's routes, and a larger packet then fails with `EMSGSIZE`. The helper passes that on, and the sender shrinks at once. |
+| The same over IPv6 | A wrong guess: 277 messages came and the kernel noted none. It does so only for a raw socket with `IPV6_RECVERR`. A second socket, which is never read, now has that option. |
 | `IP_PMTUDISC_DO` over IPv4 | Not used. By our reading of Linux, an unconnected socket then gives every packet the identification 0, which would be a new mark. |
 | Our own IPv4 header | Kept. It forbids fragments, and each connection counts its identification up by one. |
 | `IPV6_DONTFRAG` | A wrong guess. A raw socket of the TCP protocol still made 190 fragments of 100 KB. |
@@ -17,7 +19,10 @@ An outage looks just like that, so it tries one larger segment at once, and agai
 
 `TestNoFragmentLeavesWhenThePathNarrows` reads the kernel's counters in both families. `TestBothEndsGoOnWhenThePathNarrowsInSilence` narrows the path to four sizes at three rates of loss.
 
-**What is left.** The identification still jumps at the moment of adoption. No socket option gives the kernel's count, and we did not try to read it from an outgoing packet.
+`TestAConnectionHearsWhatICMPSaysOfItsPath` has a real router, in both families.
+
+**What is left.** A path that narrows in silence still pauses a transfer for about a second, and can cost a carrier. The sender falls to 1,208 or 524 bytes, and not to the size that ICMP names.
+The identification still jumps at the moment of adoption. No socket option gives the kernel's count, and we did not try to read it from an outgoing packet.
 
 **`--double-resends` is gone.** It was off because one comparison finds it, and [repeats](../repeats-ahead-of-loss.md) do its work. The fourth release, 66f486e9, is the last release that has it.
 Its last commit is the parent of "Send no IP fragment from TCP in user space".

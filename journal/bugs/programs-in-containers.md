@@ -97,12 +97,31 @@ Another developer, a model, built two guesses, and each passed its case in one r
 
 Both faults end as they would with no tunnel. `TestAGreetingCostsAClosedUploadNothingThoughItsSocketCannotBeSeen` and `TestAResetWaitsForAReaderWhoseSocketCannotBeSeen` are expected to fail.
 
-By design, a container's upload can also be cut if its server has been sending many times a second while other closed sockets linger, since the tenth is then spent. `TestAChattyServerCostsAContainersClosedUploadNothing` is expected to fail.
-
-Each guest's address costs a scan of the processes, which is part of what slows a machine with many containers. `TestManyGuestsShareTheirScansOfTheProcesses` is expected to fail.
-
 ## The tenth is gone
 
 A connection that had spent its tenth skipped the look, and so cut the upload. It now always looks, and `TestAChattyServerCostsAContainersClosedUploadNothing` passes.
-The price is a read of the table for each piece of a download that runs beside a busy upload, while some closed socket lingers. We have not measured that.
-The scans remain. A `sock_diag` socket in each namespace would replace the reads, but it needs `CAP_SYS_ADMIN`, which the client's units withhold.
+That left a read of the table for each piece of a download that runs beside a busy upload, while some closed socket lingers.
+
+## Fewer scans and reads
+
+| Option | Outcome |
+|---|---|
+| A `sock_diag` socket in each namespace | Not built. It needs `CAP_SYS_ADMIN`, which the client's units withhold, so the tables would have to stay beside it. An open socket would also keep a dead container's namespace alive. |
+| Conntrack | Not built. A closed program's FIN waits behind its bytes, so no packet has shown the close. |
+| Delete the search | Not done. Containers would lose closed uploads again. |
+| One scan serves all addresses | Kept. A socket that is not found still gets a scan that began after it was asked for, which the earlier attempt lacked. |
+| Read the namespace's counters first | Kept. If it has as many established sockets as sockets, none is closing. That needs no walk of the kernel's hash table. |
+
+At first the counters served only a connection that had been found. With a new connection for each post, the median was still 1,380 ms on three crowded cores.
+Now they serve an address once any connection has been found there, as long as that namespace still has the address.
+
+A hundred containers each posted 8 KB a second while a closed socket lingered. Each figure is one run, on three cores of a shared machine.
+
+| | Before: median, cores | Now: median, cores |
+|---|---|---|
+| A new connection for each post | 11 ms, 0.78 | 1 ms, 0.26 |
+| Connections that are kept | 7 ms, 0.59 | 1 ms, 0.13 |
+
+In both, 30 of 30 closed uploads of 6 MB arrived whole although their server spoke after the close.
+The counters do not tell a listener from a closing socket. So a container that listens on any port, as for Docker's own resolver, still costs a read for each look.
+`TestAGuestThatListensIsSparedTheReadingOfItsTable` is expected to fail.
