@@ -13,8 +13,6 @@ const (
 	cutNoticed = 9 * time.Second
 	// cutEvery is how often it then puts off the deadlines of their sessions.
 	cutEvery = time.Second
-	// callAgain is how long a client that came back during a pause or a cut needs to be heard after it.
-	callAgain = 10 * time.Second
 	// headSilent is how long an older process goes by its head's last word of the trunks.
 	headSilent = 6 * tellEvery
 )
@@ -51,13 +49,9 @@ func (s *live) allowForPause(now session.Time) {
 // allowForDeafness puts off the expiry of a session that the exit could not hear between two times. It cannot
 // tell for how long the client kept a carrier, so the five minutes run from the end of that time, or from the
 // session's own deadline. A client that has been away for longer says so itself. One that was absent already
-// is awaited only until it could have called, or the destinations of every abandoned session would be closed late.
+// is treated alike, since it may have come back and left again unheard.
 func (s *live) allowForDeafness(from, to session.Time) {
-	due, grace := s.core.Expiry(), session.LongestAbsence
-	if absent := due < from+session.ResumeWindow; absent {
-		grace = callAgain
-	}
-	s.ledger.Hold(from, min(to+grace, due+session.LongestAbsence))
+	s.ledger.Hold(from, min(to, s.core.Expiry())+session.LongestAbsence)
 }
 
 // A cut is a time in which some relays, or all, do not reach the exit. The zero value is none.

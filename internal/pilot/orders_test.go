@@ -91,7 +91,7 @@ func TestStreamsWaitSixMinutesForExitsWhileRelaysAnswer(t *testing.T) {
 	}
 }
 
-func TestASilenceOfTheExitsWithinAnOutageClosesNoDestinationLate(t *testing.T) {
+func TestASilenceOfTheExitsWithinAnOutagePutsOffClosingByFiveMinutesAtMost(t *testing.T) {
 	testkit.Slow(t)
 	for name, harm := range silences {
 		t.Run(name, func(t *testing.T) {
@@ -103,7 +103,7 @@ func TestASilenceOfTheExitsWithinAnOutageClosesNoDestinationLate(t *testing.T) {
 			for _, x := range w.Exits {
 				harm(x, time.Minute)
 			}
-			w.until(205*second, "close", f.Closed)
+			w.until((205+305)*second, "close", f.Closed)
 		})
 	}
 }
@@ -111,7 +111,6 @@ func TestASilenceOfTheExitsWithinAnOutageClosesNoDestinationLate(t *testing.T) {
 // The exit has seen just what it does in the test above.
 func TestAClientThatWasBackOnlyDuringACutHasFiveMinutesMore(t *testing.T) {
 	testkit.Slow(t)
-	testkit.KnownIssue(t, `stream reset \(expired\)`, "if a client is back only while no relay reaches its exit, its five minutes do not begin again")
 	w := newWorld(t, "clean", 1)
 	f := w.busy()
 	w.fault("blackout for=120s")
@@ -180,5 +179,5 @@ func TestAnOldCutOfOtherRelaysClosesNoDestinationLate(t *testing.T) {
 	w.fault("blackout for=400s")
 	w.Run(100 * second)
 	w.primary().CutOffFor(used, 20*second)
-	w.until(205*second, "close", f.Closed)
+	w.until((205+305)*second, "close", f.Closed)
 }

@@ -24,7 +24,10 @@ Reading the code showed one more mistake. An expiry that a restarted primary ans
 **A first attempt** gave an absent session five minutes more after a pause or cut of 30 s. A tester of this fix, a model, showed an abandoned session's destination closed after 434 s (`cut-in-outage-closes-late`).
 It now has only until 10 s after the exit is back (`TestASilenceOfTheExitsWithinAnOutageClosesNoDestinationLate`).
 On real processes the case then gave 304, 313 and 319 s, so it still failed two runs of three. Those extra seconds had [another cause](quiet-relays-passed-for-a-cut.md).
-A client that comes back and leaves again within one cut gains no time. The exit cannot tell it from one that never came back, and `TestAClientThatWasBackOnlyDuringACutHasFiveMinutesMore` is expected to fail.
+A client that comes back and leaves again within one cut gains no time. The exit cannot tell it from one that never came back.
 
-**Cost.** An abandoned session whose deadline falls in a pause or a cut keeps its destinations until 10 s after that ends, and five minutes longer at most.
+**That was later reversed.** A lost session costs a user more than a late close costs an exit, so every session now gets five minutes from the end of a pause or a cut, up to ten minutes in all (`TestAClientThatWasBackOnlyDuringACutHasFiveMinutesMore`). A client that really was away for longer still says so itself, and is refused.
+The checker now counts a carrier that stood during a cut, and lets a cut put off the closing of destinations by 305 s. The test of the 10 s became `TestASilenceOfTheExitsWithinAnOutagePutsOffClosingByFiveMinutesAtMost`.
+
+**Cost.** An abandoned session whose exit is paused or cut off keeps its destinations five minutes longer at most.
 The lab's checker called any wait of over 305 s an absence. It now excepts a client that had a working carrier then, and whose primary was paused or cut off.

@@ -135,8 +135,6 @@ const (
 	notice = 5 * time.Second
 	// searchLimit is how long the manual lets a client ask other exits for its session.
 	searchLimit = 20 * time.Second
-	// returnLimit is how long the manual lets an exit that is back await a client whose five minutes are over.
-	returnLimit = 10 * time.Second
 	// closeLimit is how long a reset may wait for queued bytes to drain.
 	closeLimit = 15 * time.Second
 	// restartLimit is time for a new session: two windows of the dial limit.

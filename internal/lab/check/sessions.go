@@ -118,7 +118,7 @@ func (c *client) checkSessions(j *judge) {
 		case name == evResumed || name == evFailover:
 			j.count(p2Resumes, 1)
 			j.measure(p2Resumes, "longest outage survived", atLeast)
-			if due := lost.Add(limit); atLeast > limit && (!c.waitedForExit(due) || c.overstayed(o, due)) {
+			if due := lost.Add(limit); atLeast > limit && (!c.waitedForExit(due) || c.asked(o).Sub(due) > expiryLimit) {
 				j.fail(p2Expires, both, "the session went on after %v with no carrier", round(atLeast))
 			} else if name == evResumed {
 				c.countResumedStreams(j, o)
@@ -151,14 +151,6 @@ func (c *client) waitedForExit(t time.Time) bool {
 		hides := func(f *history.Fault) bool { return f.Kind == history.Pause || f.Relay == k.by.Event.Relay }
 		return k.flow != nil && k.from.Before(since) && k.intactUntil(t).Equal(t) && !c.relayDown(k, since, t) && c.primaryHit(t, t, hides)
 	})
-}
-
-// overstayed reports whether a session went on later than a wait for its primary explains. That adds five minutes
-// at most. If the client was offline before the primary's fault began, it has only returnLimit after that ends.
-func (c *client) overstayed(o outage, due time.Time) bool {
-	asked := c.asked(o)
-	wasOffline := !c.primaryHit(o.earliest, due.Add(3*notice-resumeWindow), hidesFromRelay)
-	return asked.Sub(due) > expiryLimit || wasOffline && !c.primaryHit(asked.Add(-returnLimit), asked, hidesFromRelay)
 }
 
 // cameInTime returns a carrier that came up within the five minutes, and then had
@@ -195,11 +187,22 @@ func (c *client) lastCarried(o outage, limit time.Duration) time.Time {
 		if i < 0 {
 			continue
 		}
-		if froze := k.freezes[i].from; froze.Sub(k.from) < notice && froze.Before(o.ended.Time) && c.mayHaveReached(k, froze, o) {
+		froze := k.freezes[i].from
+		if froze.Before(o.ended.Time) && c.counts(k, froze, o) {
 			lost = froze
 		}
 	}
 	return lost
+}
+
+// counts reports whether k, which brought no answer before it froze, was a carrier all the same.
+// One that stood for a while was, if the primary was paused or its relay could not reach it.
+func (c *client) counts(k carrier, froze time.Time, o outage) bool {
+	if froze.Sub(k.from) < notice {
+		return c.mayHaveReached(k, froze, o)
+	}
+	hides := func(f *history.Fault) bool { return f.Kind == history.Pause || f.Relay == k.by.Event.Relay }
+	return c.primaryHit(k.from, k.from, hides)
 }
 
 // carriedThroughPause returns o.latest, unless the client waited with its carriers intact for a primary
@@ -364,6 +367,9 @@ func (c *client) checkExpiry(j *judge, o outage, lost time.Time, limit time.Dura
 				limit = expiryLimit + keepAlive // its own session was idle beside a busy new one
 			}
 			closeBy := later(o.latest.Add(limit), earlier(lost.Add(limit), expired.Time)).Add(closeLimit)
+			if c.primaryHit(o.earliest, dest.Time, hidesFromRelay) {
+				closeBy = closeBy.Add(expiryLimit) // the exit cannot tell whether the client had a carrier in the cut
+			}
 			if dest.Time.After(closeBy) && !c.primaryHit(o.earliest, dest.Time, ofProcess) {
 				j.fail(p2Closes, []record{o.began, dest}, "a destination's connection was still open %v after the last carrier was lost", round(dest.Time.Sub(o.latest)))
 			}
