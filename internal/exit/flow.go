@@ -2,6 +2,7 @@ package exit
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"larchway.example/larchway/internal/base/dest"
@@ -49,6 +50,7 @@ func (s *live) onDatagram(now session.Time, id session.FlowID, p []byte) {
 	f := s.flows[id]
 	if f == nil {
 		if f = s.openFlow(id); f == nil {
+			s.tellEvicted(id)
 			return
 		}
 		s.lastOpen = now
@@ -121,10 +123,18 @@ func (s *live) evictFlow(f *flow) {
 	if s.closeFlow(f.id); f.finished || !f.sentElsewhere {
 		return
 	}
+	s.tellEvicted(f.id)
+}
+
+// tellEvicted tells the client that the exit has no socket for one of its flows.
+func (s *live) tellEvicted(id session.FlowID) {
 	if s.core.NoteDelivered(join.NoteEvicted) {
 		s.told.evicted = nil
 	}
-	s.told.evicted = append(s.told.evicted[max(len(s.told.evicted)+1-join.MaxEvicted, 0):], uint64(f.id))
+	if slices.Contains(s.told.evicted, uint64(id)) {
+		return
+	}
+	s.told.evicted = append(s.told.evicted[max(len(s.told.evicted)+1-join.MaxEvicted, 0):], uint64(id))
 	s.core.SetNote(s.exit.now(), join.NoteEvicted, s.told.evicted.Marshal())
 }
 

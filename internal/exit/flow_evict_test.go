@@ -76,6 +76,23 @@ func TestFlowsBeyondTheAssuredStayOnlyWhileThereIsRoom(t *testing.T) {
 	}
 }
 
+func TestAFullExitTellsTheClientOfAFlowThatItRefuses(t *testing.T) {
+	testkit.Slow(t)
+	p, _ := startFlow(t)
+	p.to.update(func(s *live, now session.Time) {
+		m := s.exit.memory
+		m.floors.Add(m.floorLimit)
+		defer m.floors.Add(-m.floorLimit)
+		for range 3 {
+			s.onDatagram(now, 2, dest.FromAddrPort(netip.AddrPortFrom(localhost, 3478)).Append(nil))
+		}
+	})
+	p.until("word of the refusal", func() bool { return p.notes[join.NoteEvicted] != nil })
+	if told := join.ParseEvicted(p.notes[join.NoteEvicted]); !slices.Equal(told, join.Evicted{2}) {
+		t.Errorf("the client was told of flows %v", told)
+	}
+}
+
 type shortOfPorts struct{ Egress }
 
 func (shortOfPorts) SparesPorts(fleet.AccountID) bool { return false }

@@ -58,7 +58,7 @@ func ParseNumber(p []byte) (n uint64, err error) {
 	return n, nil
 }
 
-// Evicted lists UDP flows that the exit has closed for want of room.
+// Evicted lists UDP flows that the exit has closed or refused for want of room.
 type Evicted []uint64
 
 // MaxEvicted is how many fit in a note.
