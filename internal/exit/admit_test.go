@@ -122,9 +122,12 @@ func TestPlantedCopiesAreFewAndShortLived(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, func(s *nodefile.Settings) { s.Memory = nodefile.MinMemory })
 	x := r.exits[0]
-	for i := range 100_000 {
-		id := join.SessionID{byte(i), byte(i >> 8), byte(i >> 16)}
-		x.fromPeer(99, &standby.Message{Session: id, Epoch: 1, Generation: 1, Sequence: 1, Boot: x.self.Boot, Remaining: 49 * 24 * time.Hour})
+	for i := 0; i < 100_000 && x.sessions.copies.Report().Drops < 1000; i++ {
+		key := newSessionKey() // a seized exit can play the client too
+		x.fromPeer(99, &standby.Message{
+			Session: key.Session(), Mandate: key.Appoint(1, 99),
+			Epoch: 1, Generation: 1, Sequence: 1, Boot: x.self.Boot, Remaining: 49 * 24 * time.Hour,
+		})
 	}
 	x.sessions.each(func(e *entry) {
 		if left := e.ledger.Expiry() - x.now(); left > 7*time.Minute {

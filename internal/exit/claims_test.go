@@ -46,14 +46,15 @@ func TestAnOlderProcessNeverHidesTheHeadsCopy(t *testing.T) {
 			if c.live {
 				begin = r.play
 			}
-			h := begin(old, r.account(fleet.Account{})).hello
+			p := begin(old, r.account(fleet.Account{}))
+			h := p.hello
 			claimed, o := atWork(old)[h.Session], lead(t, head, old)
 			if c.claimFirst {
 				o.claim([]claim{claimed})
 			}
 			head.fromMesh(3, &standby.Message{
 				Kind: standby.Full, Session: h.Session, Account: uint64(claimed.Account),
-				Epoch: 2, Generation: 1, Sequence: 1, Boot: head.self.Boot, Remaining: 2 * patience,
+				Epoch: 2, Generation: 1, Sequence: 1, Boot: head.self.Boot, Remaining: 2 * patience, Mandate: p.key.Appoint(2, 3),
 			})
 			if !c.claimFirst {
 				o.claim([]claim{claimed})

@@ -25,7 +25,11 @@ func TestExpiredSessionsLeaveTheirStandbyRoom(t *testing.T) {
 		streams[i].Stream = uint64(i)
 	}
 	for i := byte(0); x.sessions.copies.Report().Drops == 0 && i < 255; i++ {
-		x.fromPeer(primary, &standby.Message{Kind: standby.End, Cause: standby.Expired, Session: join.SessionID{i}, Boot: x.self.Boot, Epoch: 1, Generation: 1, Streams: streams})
+		key := newSessionKey()
+		x.fromPeer(primary, &standby.Message{
+			Kind: standby.End, Cause: standby.Expired, Session: key.Session(), Mandate: key.Appoint(1, primary),
+			Boot: x.self.Boot, Epoch: 1, Generation: 1, Streams: streams,
+		})
 	}
 	x.sweep()
 	if used := x.sessions.copies.Used(); used > x.sessions.copies.Left()/2 {

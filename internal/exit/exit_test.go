@@ -124,6 +124,7 @@ func TestAskAndTakeover(t *testing.T) {
 	old := p.wire
 	p.wire, p.keys = standby, keys
 	p.core.AddPath(p.to.now(), 1, session.Unordered, 0, true)
+	p.appoint(h.JoinEpoch())
 	p.until("the old primary to let go", func() bool { return r.exits[0].stats.sessions.Load() == 0 })
 	expectRST(t, ends)
 	old.greet(p.hello, join.Stale)

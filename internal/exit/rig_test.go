@@ -218,18 +218,24 @@ func (w *wire) greet(h join.Hello, want join.Verdict) (join.Welcome, *join.Keys)
 // A player is a client's session with one path. It moves only inside until.
 type player struct {
 	*wire
+	key   join.SessionKey
 	hello join.Hello
 	keys  *join.Keys
 	core  *session.Session
 	notes map[session.NoteKind][]byte
 }
 
-func startHello(invite *fleet.Invite) join.Hello {
+func newSessionKey() join.SessionKey {
 	var seed [32]byte
 	cryptorand.Read(seed[:])
-	key := join.NewKey(seed)
+	return join.NewSessionKey(seed)
+}
+
+func startHello(invite *fleet.Invite) join.Hello { return startHelloWith(newSessionKey(), invite) }
+
+func startHelloWith(key join.SessionKey, invite *fleet.Invite) join.Hello {
 	id := key.Session()
-	return join.Hello{Intent: join.Start, Key: key, Session: id, Token: invite.Token, Proof: invite.Key.Prove(id), Path: 1, FirstStream: 1}
+	return join.Hello{Intent: join.Start, Key: key.StaticKey, Session: id, Token: invite.Token, Proof: invite.Key.Prove(id), Path: 1, FirstStream: 1}
 }
 
 // play starts a session, and returns once the exit has it.
@@ -243,13 +249,20 @@ func (r *rig) play(x *Exit, invite *fleet.Invite) *player {
 // offer has a session accepted, and sends nothing more.
 func (r *rig) offer(x *Exit, invite *fleet.Invite) *player {
 	r.Helper()
-	p := &player{wire: r.wire(x), hello: startHello(invite), notes: map[session.NoteKind][]byte{}}
+	key := newSessionKey()
+	p := &player{wire: r.wire(x), key: key, hello: startHelloWith(key, invite), notes: map[session.NoteKind][]byte{}}
 	var w join.Welcome
 	w, p.keys = p.greet(p.hello, join.Accepted)
 	p.hello.Intent, p.hello.Epoch, p.hello.Ticket = join.Resume, 1, w.Ticket
 	p.core = session.New(x.now(), session.Config{Role: session.Client, Pool: budget.NewPool(32 << 20), Seed: 1})
 	p.core.AddPath(x.now(), 1, session.Unordered, time.Millisecond, true)
+	p.appoint(1)
 	return p
+}
+
+// appoint sends the player's exit its mandate for that epoch.
+func (p *player) appoint(epoch uint32) {
+	p.core.SetNote(p.to.now(), join.NoteMandate, p.key.Appoint(epoch, p.to.self.ID).Marshal())
 }
 
 func (p *player) echo() {

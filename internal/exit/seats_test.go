@@ -21,6 +21,7 @@ func (p *player) takeOver(to *Exit) {
 	_, p.keys = p.greet(h, join.Accepted)
 	p.core.Restart(to.now(), session.ReasonFailover, nil)
 	p.core.AddPath(to.now(), 1, session.Unordered, 0, true)
+	p.appoint(h.JoinEpoch())
 	before := to.stats.takenOver.Load()
 	p.until("the takeover", func() bool { return to.stats.takenOver.Load() > before })
 }

@@ -104,7 +104,6 @@ type Hello struct {
 	Urgent      bool   // the session has no delivering carrier
 	Lapsed      bool   // the client has been away too long, and has given Epoch up for good
 	Present     bool   // a round trip to the primary has worked within the five minutes
-	Signs       bool   // the client gives each primary a Mandate
 	WasRefused  bool   // the client has had no session since exits last refused it one
 	FirstStream uint64 // the first stream id of the epoch being joined
 	FinalsFrom  uint64 // list no stream below this id
@@ -120,6 +119,9 @@ func (h *Hello) JoinEpoch() uint32 {
 	return h.Epoch + 1
 }
 
+// signsMandates is a flag that every Hello must set. Exits would keep no copy of a session without mandates.
+const signsMandates = true
+
 func (h *Hello) marshal() ([]byte, error) {
 	if max(len(h.Token), len(h.Proof)) > MaxToken {
 		return nil, errors.New("join: account token too long")
@@ -127,7 +129,7 @@ func (h *Hello) marshal() ([]byte, error) {
 	var b cryptobyte.Builder
 	b.AddUint8(Version)
 	b.AddUint8(uint8(h.Intent))
-	b.AddUint8(packFlags(h.Ordered, h.Urgent, h.Proven, h.Lapsed, h.Present, h.Signs, h.WasRefused))
+	b.AddUint8(packFlags(h.Ordered, h.Urgent, h.Proven, h.Lapsed, h.Present, signsMandates, h.WasRefused))
 	b.AddUint32(h.Epoch)
 	b.AddUint32(h.Generation)
 	b.AddUint16(h.Primary)
@@ -163,7 +165,11 @@ func parseHello(p []byte) (Hello, error) {
 	if !ok || h.Intent > Ask || max(len(h.Token), len(h.Proof)) > MaxToken || h.JoinEpoch() == 0 || h.Intent == Start && h.Epoch != 0 {
 		return Hello{}, ErrMalformed
 	}
-	unpackFlags(flags, &h.Ordered, &h.Urgent, &h.Proven, &h.Lapsed, &h.Present, &h.Signs, &h.WasRefused)
+	var signs bool
+	unpackFlags(flags, &h.Ordered, &h.Urgent, &h.Proven, &h.Lapsed, &h.Present, &signs, &h.WasRefused)
+	if !signs {
+		return Hello{}, ErrMalformed
+	}
 	h.FirstStandby = readRun(&s)
 	readField(&s, &h.Ballot) // an earlier release has zeros here, or nothing
 	return h, nil

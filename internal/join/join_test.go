@@ -218,3 +218,13 @@ func BenchmarkExitHandshake(b *testing.B) {
 		}
 	}
 }
+
+func TestAHelloThatPromisesNoMandatesIsRefused(t *testing.T) {
+	const flags, signs = 2, 32
+	p := testkit.Must(sample.marshal())
+	testkit.Must(parseHello(p))
+	p[flags] &^= signs
+	if _, err := parseHello(p); !errors.Is(err, ErrMalformed) {
+		t.Errorf("got %v", err)
+	}
+}

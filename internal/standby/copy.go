@@ -7,35 +7,30 @@ import "larchway.example/larchway/internal/join"
 // taken over elsewhere; its role then changes, and the caller must abort the
 // session's streams.
 func (l *Ledger) Handle(now Time, self Self, from uint16, m *Message) (reply Message, ok bool) {
-	if !l.authentic(from, m) {
+	if !l.Believes(from, m) {
 		return reply, false
 	}
 	return l.apply(now, self, from, m)
 }
 
-// apply is Handle for a message whose mandate, if it has one, is known to be good.
+// apply is Handle for a message that is known to be genuine.
 func (l *Ledger) apply(now Time, self Self, from uint16, m *Message) (reply Message, ok bool) {
 	switch {
 	case m.Kind == Ack, m.Kind == Refill:
 		l.answered(now, from, m)
 		return reply, false
 	case m.Kind == Fence:
-		if !l.lacksMandate(m) {
-			l.supersede(now, m.Epoch, m.Mandate)
-		}
+		l.supersede(now, m.Epoch, m.Mandate)
 		return reply, false
 	case m.Boot != self.Boot:
 		return reply, false
-	case m.Mandate != nil && l.unproven() && (m.Epoch != l.epoch || from != l.source),
-		m.Mandate != nil && l.secondHand && l.role == Copy && m.Kind != Deposit && m.Epoch == l.epoch:
+	case m.Mandate != nil && l.secondHand && l.role == Copy && m.Kind != Deposit && m.Epoch == l.epoch:
 		*l = NewLedger(l.session)
 	}
 
 	switch {
 	case m.Epoch < l.latest():
 		return l.Fence(), true
-	case l.lacksMandate(m):
-		return reply, false
 	case m.Kind == Deposit:
 		l.takeDeposit(now, m)
 		return reply, false
@@ -70,7 +65,7 @@ func (l *Ledger) apply(now Time, self Self, from uint16, m *Message) (reply Mess
 
 func (l *Ledger) replace(from uint16, m *Message) {
 	*l = Ledger{session: l.session, account: m.Account, role: Copy, epoch: m.Epoch, generation: m.Generation, source: from}
-	l.signs, l.mandate = m.Mandate != nil, m.Mandate
+	l.mandate = m.Mandate
 	l.streams.raiseAll(m.Streams)
 }
 

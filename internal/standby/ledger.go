@@ -106,7 +106,6 @@ type Ledger struct {
 	sequence uint64
 	source   uint16 // the primary that feeds a Copy
 
-	signs   bool          // the client is known to sign mandates
 	mandate *join.Mandate // for the latest epoch that is known to have opened, or nil; never modified
 
 	// started is above the id of every stream that the primary has started, or is about to.
@@ -203,7 +202,7 @@ func (l *Ledger) bury(now Time, cause Cause) {
 func (l *Ledger) supersede(now Time, epoch uint32, mandate *join.Mandate) {
 	if l.role != Blank && l.epoch < epoch {
 		l.epoch, l.generation = epoch-1, 0
-		l.signs, l.mandate = mandate != nil, mandate
+		l.mandate = mandate
 		l.bury(now, Superseded)
 	}
 }

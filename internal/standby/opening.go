@@ -42,6 +42,6 @@ func (l *Ledger) Uncopied(self Self, h *join.Hello) bool {
 
 // Annul must precede the word to a client that its epoch is Uncopied, and makes that final.
 func (l *Ledger) Annul(now Time, account uint64, h *join.Hello) {
-	*l = Ledger{session: l.session, account: account, epoch: h.Epoch, signs: h.Signs}
+	*l = Ledger{session: l.session, account: account, epoch: h.Epoch}
 	l.bury(now, Closed)
 }

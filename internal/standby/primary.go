@@ -243,7 +243,7 @@ func (l *Ledger) Forget(stream uint64) {
 // Poll returns the next message to send, and to whom.
 func (l *Ledger) Poll(now Time) (to uint16, m Message, ok bool) {
 	f := l.feed
-	if f == nil || l.signs && l.mandate == nil {
+	if f == nil || l.mandate == nil {
 		return 0, m, false
 	}
 	if l.move(); f.fenceDue {
@@ -354,5 +354,5 @@ func (l *Ledger) End(now Time, cause Cause) (to uint16, m Message, ok bool) {
 	l.bury(now, cause)
 	m = l.message(End)
 	m.Boot, m.Cause, m.Streams = standby.Boot, cause, l.streams.from(0)
-	return standby.ID, m, standby.Link != 0 && !l.lacksMandate(&m)
+	return standby.ID, m, standby.Link != 0 && !m.lacksMandate()
 }

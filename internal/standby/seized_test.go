@@ -47,32 +47,32 @@ func TestAnExitThatTheClientNeverChoseCannotSpoilItsCopy(t *testing.T) {
 	}
 }
 
-// The seized exit gets in first, and passes the session off as that of a client which does not sign.
-func TestAPlantedLedgerGivesWayToTheClient(t *testing.T) {
+// The seized exit gets in first, before the standby has heard of the session.
+func TestAnExitThatTheClientNeverChoseCannotPlantALedger(t *testing.T) {
 	for i := range newWorld(t).claims(2, 1) {
 		t.Run(fmt.Sprint(i), func(t *testing.T) {
 			w := newWorld(t)
 			planted := w.claims(2, 1)[i]
 			w.deliver(planted)
-			h := takeover(planted.m.Epoch, 0)
-			h.Signs = true
-			w.expect(1, h, join.NotHere)
-			w.expect(1, join.Hello{Intent: join.Start, Signs: true}, join.Accepted)
+			if role := w.exits[1].Role(); role != Blank {
+				t.Fatalf("after %+v the ledger has role %d", planted.m, role)
+			}
+			w.expect(1, takeover(planted.m.Epoch, 0), join.NotHere)
+			w.expect(1, join.Hello{Intent: join.Start}, join.Accepted)
 			w.protect().open(1, takeover(1, 1))
 		})
 	}
 }
 
-func TestATakeoverFencesThePrimaryWhetherOrNotTheClientSigns(t *testing.T) {
-	for _, signs := range []bool{false, true} {
-		w := newWorldOf(t, signs).protect()
-		w.open(1, takeover(1, 1))
-		w.choose(1, 1, 2)
-		w.settle()
-		w.choose(0, 2, 2) // it wakes, and hears of the takeover from a third exit
-		if w.settle(); w.exits[0].Role() != Tombstone {
-			t.Errorf("with signatures %t, the old primary has role %d", signs, w.exits[0].Role())
-		}
+func TestATakeoverFencesThePrimary(t *testing.T) {
+	w := protected(t)
+	w.open(1, takeover(1, 1))
+	w.choose(1, 1, 2)
+	w.settle()
+	w.choose(0, 2, 2) // it wakes, and hears of the takeover from a third exit
+	w.settle()
+	if w.exits[0].Role() != Tombstone {
+		t.Errorf("the old primary has role %d", w.exits[0].Role())
 	}
 }
 

@@ -29,13 +29,10 @@ type world struct {
 	self   [3]Self
 	exits  [3]Ledger
 	flight []envelope
-	signs  bool // the client does
 }
 
-func newWorld(t *testing.T) *world { return newWorldOf(t, true) }
-
-func newWorldOf(t *testing.T, signs bool) *world {
-	w := &world{T: t, now: time.Hour, signs: signs}
+func newWorld(t *testing.T) *world {
+	w := &world{T: t, now: time.Hour}
 	for i := range w.exits {
 		w.restart(uint16(i))
 	}
@@ -63,14 +60,11 @@ func (w *world) expect(exit uint16, h join.Hello, want join.Verdict) join.Welcom
 
 func (w *world) open(exit uint16, h join.Hello) join.Welcome {
 	w.Helper()
-	h.Signs = w.signs
 	welcome := w.expect(exit, h, join.Accepted)
 	if got := w.exits[exit].Commit(w.now, w.self[exit], account, &h, welcome.Ticket); got != Opened {
 		w.Fatalf("Commit = %v", got)
 	}
-	if w.signs {
-		w.exits[exit].Appoint(w.self[exit], key.Appoint(h.JoinEpoch(), exit))
-	}
+	w.exits[exit].Appoint(w.self[exit], key.Appoint(h.JoinEpoch(), exit))
 	w.exits[exit].Heard(w.now + 302*time.Second)
 	return welcome
 }
@@ -300,6 +294,7 @@ func TestStandbysSpreadOverOtherZones(t *testing.T) {
 	for i := range 1000 {
 		l := NewLedger(join.SessionID{byte(i), byte(i >> 8)})
 		l.Commit(0, self, account, &join.Hello{}, join.Ticket{Boot: 1})
+		l.Appoint(self, &join.Mandate{Epoch: 1})
 		l.Choose(self, peers)
 		to, _, _ := l.Poll(0)
 		counts[to]++

@@ -19,9 +19,6 @@ func (l *Ledger) Lapse(now Time, account uint64, h *join.Hello) {
 // may still turn an Accepted into a refusal of its own, and adds what it
 // knows of the other exits.
 func (l *Ledger) Judge(now Time, self Self, account uint64, h *join.Hello) join.Welcome {
-	if l.planted(h) {
-		l = new(NewLedger(l.session))
-	}
 	if l.role != Blank && l.account != account {
 		if h.Intent == join.Ask {
 			return join.Welcome{Verdict: join.Answer}
@@ -77,7 +74,7 @@ func (l *Ledger) verdict(now Time, self Self, h *join.Hello) join.Verdict {
 // Covers reports whether the ledger is no older than the client's last standby.
 func (l *Ledger) Covers(h *join.Hello) bool {
 	usable := l.role == Primary || l.role == Copy || l.role == Tombstone && l.cause == Expired
-	return usable && !l.planted(h) && l.epoch == h.Epoch && l.generation >= h.Generation
+	return usable && l.epoch == h.Epoch && l.generation >= h.Generation
 }
 
 // precedes reports whether the ledger is of an epoch before the client's, which has heard of no copy of its own.
@@ -98,7 +95,7 @@ func (s Self) honours(now Time, t join.Ticket) bool {
 }
 
 // Opens reports whether committing h would open an epoch, not join one.
-func (l *Ledger) Opens(h *join.Hello) bool { return l.epoch < h.JoinEpoch() || l.planted(h) }
+func (l *Ledger) Opens(h *join.Hello) bool { return l.epoch < h.JoinEpoch() }
 
 // Outcome is the effect of a join's first packet.
 type Outcome uint8
@@ -118,7 +115,7 @@ const (
 // ticket is the one that Judge issued for it.
 func (l *Ledger) Commit(now Time, self Self, account uint64, h *join.Hello, ticket join.Ticket) Outcome {
 	switch {
-	case l.role != Blank && l.account != account && !l.planted(h):
+	case l.role != Blank && l.account != account:
 		return Void
 	case l.role == Primary && l.epoch == h.JoinEpoch():
 		return Joined
@@ -130,6 +127,6 @@ func (l *Ledger) Commit(now Time, self Self, account uint64, h *join.Hello, tick
 		f.deposed = Peer{ID: l.source}
 		f.fencing = true
 	}
-	*l = Ledger{session: l.session, account: account, role: Primary, epoch: h.JoinEpoch(), expiry: now + ticketLife, started: h.FirstStream, signs: h.Signs, feed: f}
+	*l = Ledger{session: l.session, account: account, role: Primary, epoch: h.JoinEpoch(), expiry: now + ticketLife, started: h.FirstStream, feed: f}
 	return Opened
 }

@@ -16,12 +16,12 @@ type owner struct{ *Session }
 
 func (s owner) Hello(exit uint16, intent join.Intent) ([32]byte, join.Hello, bool) {
 	h := join.Hello{
-		Key: s.key.StaticKey, Signs: true, Token: s.token, Proof: s.proof,
+		Key: s.key.StaticKey, Token: s.token, Proof: s.proof,
 		Epoch: s.epoch, Generation: s.generation, Primary: s.exit, Standby: s.askedAbout(), Ticket: s.ticket, FirstStandby: s.firstStandby,
 		Lapsed: s.lapsed && intent != join.Ask, Present: s.Started() && !s.lapsed, FirstStream: uint64(s.firstStream),
 	}
 	if intent == join.Start && s.nextIdentity != nil {
-		h = join.Hello{Key: s.nextIdentity.key.StaticKey, Signs: true, Token: s.nextIdentity.token, Proof: s.nextIdentity.proof, FirstStream: uint64(s.Core.NextStream())}
+		h = join.Hello{Key: s.nextIdentity.key.StaticKey, Token: s.nextIdentity.token, Proof: s.nextIdentity.proof, FirstStream: uint64(s.Core.NextStream())}
 	}
 	if intent == join.Ask {
 		h.FirstStream = uint64(s.Core.NextStream()) // the answer may be an offer of the next epoch

@@ -117,7 +117,7 @@ func (x *search) deliver(s *state, id messageID) {
 				send(uint16(m.from), reply)
 			}
 		case open:
-			if l.Commit(now, me, account, &join.Hello{Intent: join.Resume, Epoch: uint32(m.epoch), FirstStandby: x.firstStandby(m.epoch), FirstStream: request, Signs: true}, m.ticket) == standby.Opened {
+			if l.Commit(now, me, account, &join.Hello{Intent: join.Resume, Epoch: uint32(m.epoch), FirstStandby: x.firstStandby(m.epoch), FirstStream: request}, m.ticket) == standby.Opened {
 				l.Heard(now + 5*time.Minute)
 				l.Appoint(me, clientKey.Appoint(uint32(m.epoch), me.ID))
 			}
