@@ -91,6 +91,7 @@ func TestAHeadOpensAnEpochThatItsPredecessorOfferedUnlessLedgersWereLost(t *test
 	}
 	first.wire = r.wire(head)
 	_, first.keys = first.greet(first.hello, join.Accepted)
+	first.appoint(1)
 	first.until("a standby", func() bool { return first.notes[join.NoteStandby] != nil })
 
 	o.claim([]claim{atWork(old)[second.hello.Session]})
