@@ -91,6 +91,9 @@ func TestStreamsWaitSixMinutesForExitsWhileRelaysAnswer(t *testing.T) {
 	}
 }
 
+// closesAfterSilence is the five minutes, with the time that an exit takes to see that a cut is over.
+const closesAfterSilence = 307 * second
+
 func TestASilenceOfTheExitsWithinAnOutagePutsOffClosingByFiveMinutesAtMost(t *testing.T) {
 	testkit.Slow(t)
 	for name, harm := range silences {
@@ -103,7 +106,11 @@ func TestASilenceOfTheExitsWithinAnOutagePutsOffClosingByFiveMinutesAtMost(t *te
 			for _, x := range w.Exits {
 				harm(x, time.Minute)
 			}
-			w.until((205+305)*second, "close", f.Closed)
+			w.until(time.Minute+closesAfterSilence, "close", f.Closed)
+			w.expect(report.SessionExpired, 1) // the client had no carrier, and so gains nothing
+			if f.reason() != "expired" {
+				t.Errorf("the stream ended as %q", f.reason())
+			}
 		})
 	}
 }
@@ -167,17 +174,24 @@ func TestNoOrderOfThreeFaultsLosesASessionThatHasACopy(t *testing.T) {
 
 func TestAnOldCutOfOtherRelaysClosesNoDestinationLate(t *testing.T) {
 	testkit.Slow(t)
-	w := newWorld(t, "clean", 1)
-	f := w.busy()
-	for _, r := range w.Invite.Relays {
-		if !w.hasUsed(r) {
-			w.primary().CutOff(r.Addr)
-		}
+	for ownCut, limit := range map[time.Duration]time.Duration{0: 205 * second, 20 * second: 20*second + closesAfterSilence} {
+		t.Run(fmt.Sprint("its own relay is cut off for ", ownCut), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, "clean", 1)
+			f := w.busy()
+			for _, r := range w.Invite.Relays {
+				if !w.hasUsed(r) {
+					w.primary().CutOff(r.Addr)
+				}
+			}
+			w.Run(20 * second)
+			used := w.Invite.Relays[slices.IndexFunc(w.Invite.Relays, w.hasUsed)].Addr
+			w.fault("blackout for=400s")
+			w.Run(100 * second)
+			if ownCut > 0 {
+				w.primary().CutOffFor(used, ownCut)
+			}
+			w.until(limit, "close", f.Closed)
+		})
 	}
-	w.Run(20 * second)
-	used := w.Invite.Relays[slices.IndexFunc(w.Invite.Relays, w.hasUsed)].Addr
-	w.fault("blackout for=400s")
-	w.Run(100 * second)
-	w.primary().CutOffFor(used, 20*second)
-	w.until((205+305)*second, "close", f.Closed)
 }

@@ -27,7 +27,7 @@ On real processes the case then gave 304, 313 and 319 s, so it still failed two 
 A client that comes back and leaves again within one cut gains no time. The exit cannot tell it from one that never came back.
 
 **That was later reversed.** A lost session costs a user more than a late close costs an exit, so every session now gets five minutes from the end of a pause or a cut, up to ten minutes in all (`TestAClientThatWasBackOnlyDuringACutHasFiveMinutesMore`). A client that really was away for longer still says so itself, and is refused.
-The checker now counts a carrier that stood during a cut, and lets a cut put off the closing of destinations by 305 s. The test of the 10 s became `TestASilenceOfTheExitsWithinAnOutagePutsOffClosingByFiveMinutesAtMost`.
+The checker now counts a carrier that stood during a cut, and lets a cut put off the closing of destinations by 305 s. The test of the 10 s became `TestASilenceOfTheExitsWithinAnOutagePutsOffClosingByFiveMinutesAtMost`. There the destination is closed 305 s after the silence ends, and the client, which had no carrier, is refused.
 
 **Cost.** An abandoned session whose exit is paused or cut off keeps its destinations five minutes longer at most.
 The lab's checker called any wait of over 305 s an absence. It now excepts a client that had a working carrier then, and whose primary was paused or cut off.

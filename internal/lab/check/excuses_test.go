@@ -72,6 +72,12 @@ func (s story) waitsForPausedExit(from, to, resumed float64) {
 	s["resumed"].Time, s["second app"].Stream.Stalls[0].To = at(resumed), at(580) // or it could break P4 too
 }
 
+// closesAfterCut has the primary cut off from a relay for 10 s, and close a destination of the session that expired.
+func (s story) closesAfterCut(cut, closed float64) {
+	s.fault("late cut", cut, cut+10, history.Fault{Kind: history.Partition, Exits: []uint16{3}, Relay: relay(8)})
+	s["second dest"].Time = at(closed)
+}
+
 // Each pair is a history that breaks a clause, and the nearest that keeps it.
 func TestAFaultExcusesNoMoreThanItCauses(t *testing.T) {
 	blackout := func(s story) { s.fault("last blackout", 1600, 1660, history.Fault{Kind: history.Blackout}) }
@@ -138,6 +144,19 @@ func TestAFaultExcusesNoMoreThanItCauses(t *testing.T) {
 		"a resume after over ten minutes, from a primary that was paused": {p2Expires,
 			func(s story) { s.waitsForPausedExit(570, 914, 915.1) },
 			func(s story) { s.waitsForPausedExit(570, 914, 915) }},
+		"a late resume of a client that was offline before the pause, and then had no carrier in time": {p2Expires,
+			func(s story) {
+				s.waitsForPausedExit(400, 700, 800)
+				s["short blackout"].Fault.Until = at(606)
+				s.dial(606.2, 8)
+			},
+			func(s story) { s.waitsForPausedExit(400, 700, 800) }},
+		"a destination left open for over five minutes more, after a cut": {p2Closes,
+			func(s story) { s.closesAfterCut(1100, 1630) },
+			func(s story) { s.closesAfterCut(1100, 1620) }},
+		"a destination left open after a cut that came too late to matter": {p2Closes,
+			func(s story) { s.closesAfterCut(1340, 1400) },
+			func(s story) { s.closesAfterCut(1290, 1400) }},
 		"a late resume while another exit was paused": {p2Expires,
 			func(s story) { waits(s); s["exit pause"].Fault.Exits = []uint16{4} },
 			waits},

@@ -148,9 +148,13 @@ func (c *client) waitedForExit(t time.Time) bool {
 	since := t.Add(-3 * notice)
 	_, dark := overlapping(c.blackouts, since, t)
 	return !dark && slices.ContainsFunc(c.carriers, func(k carrier) bool {
-		hides := func(f *history.Fault) bool { return f.Kind == history.Pause || f.Relay == k.by.Event.Relay }
-		return k.flow != nil && k.from.Before(since) && k.intactUntil(t).Equal(t) && !c.relayDown(k, since, t) && c.primaryHit(t, t, hides)
+		return k.flow != nil && k.from.Before(since) && k.intactUntil(t).Equal(t) && !c.relayDown(k, since, t) && c.primaryHit(t, t, k.hiddenBy)
 	})
+}
+
+// hiddenBy reports whether a fault of an exit keeps it from hearing k.
+func (k carrier) hiddenBy(f *history.Fault) bool {
+	return f.Kind == history.Pause || f.Relay == k.by.Event.Relay
 }
 
 // cameInTime returns a carrier that came up within the five minutes, and then had
@@ -201,8 +205,7 @@ func (c *client) counts(k carrier, froze time.Time, o outage) bool {
 	if froze.Sub(k.from) < notice {
 		return c.mayHaveReached(k, froze, o)
 	}
-	hides := func(f *history.Fault) bool { return f.Kind == history.Pause || f.Relay == k.by.Event.Relay }
-	return c.primaryHit(k.from, k.from, hides)
+	return c.primaryHit(k.from, k.from, k.hiddenBy)
 }
 
 // carriedThroughPause returns o.latest, unless the client waited with its carriers intact for a primary
@@ -367,7 +370,7 @@ func (c *client) checkExpiry(j *judge, o outage, lost time.Time, limit time.Dura
 				limit = expiryLimit + keepAlive // its own session was idle beside a busy new one
 			}
 			closeBy := later(o.latest.Add(limit), earlier(lost.Add(limit), expired.Time)).Add(closeLimit)
-			if c.primaryHit(o.earliest, dest.Time, hidesFromRelay) {
+			if c.primaryHit(o.earliest, closeBy, hidesFromRelay) {
 				closeBy = closeBy.Add(expiryLimit) // the exit cannot tell whether the client had a carrier in the cut
 			}
 			if dest.Time.After(closeBy) && !c.primaryHit(o.earliest, dest.Time, ofProcess) {
