@@ -33,9 +33,9 @@ const (
 	sendTime, lookUpTime = 2 * time.Second, 5 * time.Second
 )
 
-// ErrEvicted is returned once by ReadFrom after an exit that is short of room has closed the socket.
-// Nothing arrives until the next WriteTo, which opens one with another port.
-var ErrEvicted = errors.New("the exit has closed this UDP socket to make room for others")
+// ErrEvicted is returned once by ReadFrom after an exit that is short of room has closed or refused the socket.
+// Nothing arrives until the next WriteTo, which asks for one with another port.
+var ErrEvicted = errors.New("the exit has no room for this UDP socket")
 
 // A PacketConn is a UDP socket at the exit. Datagrams are delivered whole and
 // at most once, and are dropped rather than kept through an outage. The address

@@ -37,6 +37,7 @@ const (
 	FreezeEnded    EventName = "freeze_ended"    // one did not
 	StateError     EventName = "state_error"     // the state folder could not be read or written
 	StreamReset    EventName = "stream_reset"    // a stream was cut; has Reset
+	FlowRefused    EventName = "flow_refused"    // Exit has no room for a UDP flow
 )
 
 // An Event is one line of the event log.

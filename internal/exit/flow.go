@@ -59,6 +59,14 @@ func (s *live) onDatagram(now session.Time, id session.FlowID, p []byte) {
 	f.usedAt = now
 	f.sentToDNS, f.sentElsewhere = f.sentToDNS || to.Port == dnsPort, f.sentElsewhere || to.Port != dnsPort
 	f.Send(now, to, payload)
+	f.tellIfRefused()
+}
+
+// tellIfRefused tells the client of a flow whose datagrams are dropped for want of a socket.
+func (f *flow) tellIfRefused() {
+	if !f.finished && f.Refused() {
+		f.session.tellEvicted(f.id)
+	}
 }
 
 func (s *live) openFlow(id session.FlowID) *flow {
@@ -167,6 +175,7 @@ func (f *flow) serveUDP(now session.Time) session.Time {
 		return session.Never
 	}
 	next := f.Serve(now)
+	f.tellIfRefused()
 	if f.finished {
 		f.session.finishFlow(f.id)
 	}

@@ -121,6 +121,20 @@ func (portless) Reserve() bool { return false }
 
 func (e noMorePorts) NewFlow(o egress.FlowOwner) Association { return e.Egress.NewFlow(portless{o}) }
 
+func TestTheClientIsToldOfAFlowThatGetsNoPortOrLookUp(t *testing.T) {
+	testkit.Slow(t)
+	p, _ := startFlow(t)
+	p.to.update(func(s *live, now session.Time) {
+		s.exit.env.Egress = noMorePorts{shortOfPorts{s.exit.env.Egress}}
+		s.onDatagram(now, 2, dest.FromAddrPort(netip.AddrPortFrom(localhost, 3478)).Append(nil))
+		s.onDatagram(now, 3, dest.Addr{Name: "calls.example", Port: 3478}.Append(nil))
+	})
+	p.until("word of the refusals", func() bool { return p.notes[join.NoteEvicted] != nil })
+	if told := join.ParseEvicted(p.notes[join.NoteEvicted]); !slices.Equal(told, join.Evicted{2, 3}) {
+		t.Errorf("the client was told of flows %v", told)
+	}
+}
+
 func TestFlowsThatGetNoPortDisplaceNoneThatWorks(t *testing.T) {
 	testkit.Slow(t)
 	p, _ := startFlow(t)

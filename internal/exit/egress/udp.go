@@ -65,7 +65,7 @@ type Flow struct {
 	cancel context.CancelFunc
 
 	mappings []*mapping // oldest first
-	asked    bool       // for a port, at any time
+	asked    bool       // for a port, or in vain for a look-up, at any time
 	lack4    lack
 	lack6    lack
 	names    []*name
@@ -128,9 +128,10 @@ func (f *Flow) Send(now session.Time, to dest.Addr, p []byte) {
 	}
 }
 
-// Refused reports whether the flow has asked for a port, and has none, nor any on its way.
+// Refused reports whether the flow has asked for a socket, and has no port, nor any on its way.
 func (f *Flow) Refused() bool {
-	return f.asked && len(f.mappings) == 0 && !f.lack4.awaiting && !f.lack6.awaiting
+	coming := f.lack4.awaiting || f.lack6.awaiting || f.waiting > 0
+	return f.asked && len(f.mappings) == 0 && !coming
 }
 
 // Serve sends what waited for a look-up, and delivers replies. It returns when it

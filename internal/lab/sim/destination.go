@@ -173,7 +173,13 @@ func (r *exitRun) NewFlow(owner egress.FlowOwner) exit.Association {
 	return &echo{exit: r, owner: owner}
 }
 
+// RunOutOfPorts has it refuse every UDP flow.
+func (e Exit) RunOutOfPorts() { e.x.hasNoPorts = true }
+
 func (e *echo) Send(_ session.Time, to dest.Addr, p []byte) {
+	if e.Refused() {
+		return
+	}
 	reply := append(to.Append(nil), p...)
 	e.exit.after(10*time.Millisecond, func() {
 		if !e.closed {
@@ -183,7 +189,7 @@ func (e *echo) Send(_ session.Time, to dest.Addr, p []byte) {
 }
 
 func (*echo) Serve(session.Time) session.Time { return session.Never }
-func (*echo) Refused() bool                   { return false }
+func (e *echo) Refused() bool                 { return e.exit.host.hasNoPorts }
 func (*echo) Sending() bool                   { return false }
 func (e *echo) Close()                        { e.closed = true }
 

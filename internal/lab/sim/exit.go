@@ -29,6 +29,7 @@ type exitNode struct {
 	verdict *join.Welcome
 
 	ignoresDeposits bool
+	hasNoPorts      bool
 }
 
 // An exitRun is a real exit, and the environment that it runs in.

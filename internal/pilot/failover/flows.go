@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/session"
 )
@@ -14,7 +15,12 @@ type flows struct {
 	open map[session.FlowID]bool // those that have sent, and are not closed; one may only listen
 	// keptIn is the epoch in which they stay, if any.
 	keptIn join.Ticket
+	// logFrom is when a refusal may next be logged.
+	logFrom Time
 }
+
+// refusalsEvery spaces the events about refused flows, since each datagram of a call is refused anew.
+const refusalsEvery = 5 * time.Second
 
 func (s *Session) keepsFlows() bool {
 	return s.flows.keptIn == s.ticket && s.search == nil && !s.m.stopped
@@ -78,10 +84,14 @@ func (m *Manager) SendDatagram(now Time, flow session.FlowID, b []byte) error {
 	return s.Core.SendDatagram(now, flow, b)
 }
 
-// evicted tells a flow's program that the exit has closed its socket, unless the flow has moved to another session.
-func (s *Session) evicted(flow session.FlowID) {
+// evicted tells a flow's program that the exit has closed or refused its socket, unless the flow has moved to another session.
+func (s *Session) evicted(now Time, flow session.FlowID) {
 	if s.flows.open[flow] && s.m.carrierOf(flow) == s {
 		s.m.host.Traffic(session.Event{Kind: session.FlowClosed, Flow: flow})
+		if now >= s.flows.logFrom {
+			s.flows.logFrom = now + refusalsEvery
+			s.log(report.Event{Name: report.FlowRefused, Exit: s.exit})
+		}
 	}
 	delete(s.flows.open, flow)
 }

@@ -153,7 +153,7 @@ func (s *Session) HandleNote(now Time, kind session.NoteKind, body []byte) {
 		}
 	case join.NoteEvicted:
 		for _, flow := range join.ParseEvicted(body) {
-			s.evicted(session.FlowID(flow))
+			s.evicted(now, session.FlowID(flow))
 		}
 	case join.NoteRevoked:
 		s.revoke(now, printable(body))
