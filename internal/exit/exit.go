@@ -110,6 +110,9 @@ func Start(cfg Config) (*Exit, error) {
 	if cfg.Node = node; node.Memory < nodefile.MinMemory {
 		return nil, fmt.Errorf("an exit needs a memory budget of at least %d MiB", nodefile.MinMemory>>20)
 	}
+	if err := checkKernel(node.Addr()); err != nil {
+		return nil, err
+	}
 	x := newExit(cfg, Environment{Clock: loop.SystemClock(), Random: systemRandom{}}, runtime.GOMAXPROCS(0))
 	growDescriptors(x.memory.socketLimit())
 	if x.loop, err = loop.Start(x.loopConfig()); err != nil {
