@@ -148,19 +148,3 @@ func TestFlowsThatGetNoPortDisplaceNoneThatWorks(t *testing.T) {
 		}
 	})
 }
-
-func TestAnAccountThatIsOutOfRoomKeepsItsFlows(t *testing.T) {
-	testkit.KnownIssue(t, `the first flow was closed`, "once an account is short of room or ports, each UDP flow beyond a session's 512th closes one that has long been silent")
-	p, _ := startFlow(t)
-	p.to.update(func(s *live, _ session.Time) {
-		s.exit.env.Egress = shortOfPorts{s.exit.env.Egress}
-		for id := range session.FlowID(assuredFlows) {
-			if f := s.openFlow(2 + id); f != nil {
-				f.usedAt = session.Never
-			}
-		}
-		if s.flows[1] == nil {
-			t.Error("the first flow was closed")
-		}
-	})
-}

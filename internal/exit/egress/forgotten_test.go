@@ -247,10 +247,17 @@ func TestAServerThatHadEveryPortShutsOutNoOtherAfterARestart(t *testing.T) {
 	crash := keep(t, e, new(keeper))
 	useAllPorts(t, e, listenUDP(t))
 	e = rerun(t, e, crash)
+	refused := 0
 	for _, server := range serversOfAllClasses(t) {
 		if !place(t, e, 1, server).port.IsValid() {
-			t.Error("no port for a flow to a server that is new to them all")
+			refused++
 		}
+	}
+	if refused > 1 {
+		t.Fatalf("%d classes of servers are shut out", refused)
+	}
+	if refused == 1 {
+		t.Error("no port for a flow to a server that is new to them all")
 	}
 }
 

@@ -94,6 +94,7 @@ func TestOneAccountGetsThirtyNewFlowsASecondWhereThreeExitsShareAnAddress(t *tes
 }
 
 func expectThirtyFlowsASecond(t *testing.T, e *Egress) {
+	const fewest = 4000 // an exit that shares its address with two others gives about 4,700
 	e.ports.bind = func(local netip.AddrPort) (*udpSocket, error) { return &udpSocket{local: local}, nil }
 	start(t, e, new(keeper))
 	for n := range 30 * 195 {
@@ -103,6 +104,9 @@ func expectThirtyFlowsASecond(t *testing.T, e *Egress) {
 			p, coming = e.ports.open(e.ports.began.Add(time.Duration(n)*time.Second/30), User{Account: 1}, netip.IPv4Unspecified(), somePeer(2000))
 			return !coming
 		})
+		if p == nil && n < fewest {
+			t.Fatalf("the account got only %d flows", n)
+		}
 		if p == nil {
 			t.Fatalf("flow %d got no port", n)
 		}
