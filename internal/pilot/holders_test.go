@@ -214,15 +214,15 @@ func TestACutGivesNoMoreThanFiveMinutes(t *testing.T) {
 }
 
 // The exit has seen just what it would have if the client had kept its carriers until the cut's end.
-func TestACutDoesNotPutOffTheClosingOfDestinations(t *testing.T) {
-	testkit.KnownIssue(t, missedGoal, "if an outage begins while no relay reaches the exit, and outlasts the session, its destinations are closed late")
+func TestDestinationsCloseFiveMinutesAfterACutThatHidAnOutage(t *testing.T) {
+	testkit.Slow(t)
 	w := newWorld(t, "clean", 1)
 	f := w.busy()
 	for _, x := range w.Exits {
 		x.PartFromRelays(time.Minute)
 	}
 	w.fault("blackout for=400s")
-	w.untilLate(305*second, 370*second, "close", f.Closed)
+	w.until(time.Minute+closesAfterSilence, "close", f.Closed)
 }
 
 // outageAfter begins an outage 5 s before the end of a fault of all exits, and runs until 10 s after it.

@@ -61,7 +61,7 @@ On real processes, a cut of 60 s before an outage of 280 s, and a pause of 20 s 
 
 An exit that is cut off sees the same whether its client lost its carriers as the cut began or as it ended. It must either expire the one too soon or keep the other too long, and now does the second.
 The client still refuses to resume after 305 s, but its destinations' connections stay open for up to the cut's length more, and five minutes at most. A relay that has died looks cut off for 30 s.
-`TestACutDoesNotPutOffTheClosingOfDestinations` is expected to fail. It breaks `P2.closes` in 3 of 2,400 seeds of `lab sim outage` (7100966, 7101052, 7101338), where none did: destinations were closed after 321 to 327 s.
+A cut puts off the closing of destinations (`TestDestinationsCloseFiveMinutesAfterACutThatHidAnOutage`). Before the checker allowed for that, it broke `P2.closes` in 3 of 2,400 seeds of `lab sim outage` (7100966, 7101052, 7101338), where none did: destinations were closed after 321 to 327 s.
 A relay could tell the exit, once their trunk is back, when it last heard each carrier. That needs a new message on trunks, and was not built.
 
 `resume_by` shows the earlier deadline until that has passed.

@@ -1,0 +1,28 @@
+# An exit kept quiet about what it could not do
+
+## Calls that a full exit dropped
+
+**How it showed.** At exits with 128 MiB, the new calls of the users with the most sockets were silent for up to 40 s, and nothing said why.
+
+**Cause.** An exit that had no memory, port or look-up for a flow dropped its datagrams. Only a flow that it had opened and then closed was reported.
+
+**Fix.** The note that reports a closed flow now reports a refused one too, so earlier clients understand it. The client also logs `flow_refused`, since many programs ignore the end of a SOCKS control connection.
+A first attempt covered only the flows that were refused memory, and logged nothing.
+
+**Cost.** A program that heeds the notice gives up its flow, where a moment's shortage of ports used to cost it only a few datagrams.
+
+**Tests.** `TestAFullExitTellsTheClientOfAFlowThatItRefuses`, `TestTheClientIsToldOfAFlowThatGetsNoPortOrLookUp`, `TestARefusedCallIsLoggedAtOnceAndThenSeldom`.
+
+## Bytes that only the kernel had
+
+**Cause.** Off Linux and under gVisor we cannot ask how much a destination has acknowledged, so the exit confirmed whatever its kernel had taken.
+
+| Option | Outcome |
+|---|---|
+| Confirm nothing there | Not built. The end of an upload could never be confirmed either, so no stream would finish. |
+| Refuse to start, and give the demo a hidden flag | Written, and dropped. The exit can tell by itself whether it is part of a real network. |
+| Refuse to start unless the exit's address is on loopback | Chosen. |
+
+**What remains.** An exit on loopback, such as the demo's, still counts what its kernel took on those systems. So does one that shares a sandbox with its only relay and is given such an address.
+
+**Test.** `TestUnderGVisorAnExitStartsOnlyOnLoopback`.
