@@ -9,6 +9,9 @@
 **Fix.** The note that reports a closed flow now reports a refused one too, so earlier clients understand it. The client also logs `flow_refused`, since many programs ignore the end of a SOCKS control connection.
 A first attempt covered only the flows that were refused memory, and logged nothing.
 
+**Result.** In one run of 390 s with 20 clients, 96 of 558 calls had no reply in their first 5 s. For 53 the client logged a refusal within 5 s, and 37 began during or just after a fault of their link or of an exit.
+The other six were silent for 5 to 9 s. Three crowded cores may explain those, but we did not trace them.
+
 **Cost.** A program that heeds the notice gives up its flow, where a moment's shortage of ports used to cost it only a few datagrams.
 
 **Tests.** `TestAFullExitTellsTheClientOfAFlowThatItRefuses`, `TestTheClientIsToldOfAFlowThatGetsNoPortOrLookUp`, `TestARefusedCallIsLoggedAtOnceAndThenSeldom`.
