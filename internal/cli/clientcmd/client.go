@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"larchway.example/larchway/internal/base/spool"
+	"larchway.example/larchway/internal/dial/uplink"
 	"larchway.example/larchway/internal/front/core"
 	"larchway.example/larchway/internal/front/daemon"
 	"larchway.example/larchway/internal/front/routes"
@@ -82,7 +83,7 @@ relink, the file or variable counts again only once its link has changed.`,
 	flags.StringVar(&f.localAddr, "local-addr", "", "dial relays from this `IP` address")
 	flags.BoolVar(&f.SaveData, "save-data", false, "use less data for chats and other trickles, which then wait longer on a lossy link")
 	flags.TextVar(&f.Uplinks, "uplinks", f.Uplinks, "on a machine with several networks, the `MODE`: \"preferred\" uses another only while the first fails, \"standby\" keeps a carrier ready on it, and \"both\" adds their rates")
-	flags.StringSliceVar(&f.VPNs, "vpn", nil, "take this PPP `INTERFACE` for a VPN, and use no other uplink while the machine prefers it (repeatable)")
+	flags.StringSliceVar(&f.VPNs, "vpn", nil, "take this PPP `INTERFACE` for a VPN, and use no other uplink while the machine prefers it (repeatable; * is a wildcard)")
 	flags.Uint16Var(&f.Buffer, "buffer", daemon.DefaultBuffer, "let streams buffer up to this many `MiB` on a fast link; 20 suits a small device")
 	return cmd
 }
@@ -121,6 +122,9 @@ func (f *clientFlags) read(args []string) (err error) {
 	}
 	if err := checkLANs(f.LANs); err != nil {
 		return err
+	}
+	if err := uplink.Names(f.VPNs).Check(); err != nil {
+		return fmt.Errorf("--vpn: %w", err)
 	}
 	if f.HTTP3 && !f.WholeDevice {
 		return errors.New("--http3 needs --tun; the proxy carries all UDP as it is")

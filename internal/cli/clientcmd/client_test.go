@@ -66,6 +66,7 @@ func equal[T comparable](t *testing.T, what string, got, want T) {
 
 func TestABadLANIsRefusedBeforeAnythingChanges(t *testing.T) {
 	for args, want := range map[string]string{
+		"--vpn ppp[":                        `--vpn: "ppp[" is not the name of a network interface`,
 		"--lan br-lan":                      "--lan needs --tun",
 		"--tun --lan br-lan,192.168.1.0/24": `"192.168.1.0/24" is not the name of a network interface`,
 	} {

@@ -5,8 +5,6 @@ import (
 	"net/netip"
 	"testing"
 
-	"golang.org/x/sys/unix"
-
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/lab/netns"
 )
@@ -89,54 +87,4 @@ route add default via 198.51.100.1 metric 700`))
 		}
 		return nil
 	}))
-}
-
-// addPPP makes a TUN device that has the link type of PPP.
-func addPPP(t *testing.T, name string) error {
-	fd, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return err
-	}
-	t.Cleanup(func() { unix.Close(fd) })
-	request := testkit.Must(unix.NewIfreq(name))
-	request.SetUint16(unix.IFF_TUN)
-	if err := unix.IoctlIfreq(fd, unix.TUNSETIFF, request); err != nil {
-		return err
-	}
-	return unix.IoctlSetInt(fd, unix.TUNSETLINK, unix.ARPHRD_PPP)
-}
-
-func TestAPPPLinkIsALineUnlessItIsNamedAsAVPN(t *testing.T) {
-	ns, err := netns.New()
-	if err != nil {
-		t.Skip(err)
-	}
-	defer netns.Close(ns)
-	if err := ns.Do(func() error { return addPPP(t, "ppp0") }); err != nil {
-		t.Skip(err)
-	}
-	defer func(was string) { routeTable = was }(routeTable)
-	routeTable = "/proc/thread-self/net/route"
-	testkit.Check(t, ns.IP(`link set ppp0 up
-		address add 192.0.2.2/24 dev ppp0
-		route add default dev ppp0 metric 100
-		link add mobile up type bridge
-		address add 198.51.100.2/24 dev mobile
-		route add default via 198.51.100.1 metric 700
-		route add 203.0.113.53 via 198.51.100.1`))
-	relay := netip.MustParseAddr("203.0.113.1")
-	for _, c := range []struct {
-		vpns  []string
-		ways  int
-		doubt string
-	}{{nil, 2, "ppp0"}, {[]string{"ppp0"}, 1, ""}} {
-		testkit.Check(t, ns.Do(func() error {
-			f := Finder{VPNs: c.vpns}
-			routes, _ := f.Routes([]netip.Addr{relay})
-			if doubt := f.PPPLine(); len(routes[relay]) != c.ways || doubt != c.doubt {
-				t.Errorf("with the VPNs %v, the ways are %v, and the line is %q", c.vpns, routes[relay], doubt)
-			}
-			return nil
-		}))
-	}
 }

@@ -47,7 +47,7 @@ func (f *Finder) defaultUplinks(least int) (uplinks []dial.Route) {
 	}
 	for i, name := range devices {
 		link, err := netlink.LinkByName(name)
-		if err != nil || f.isTunnel(link) {
+		if err != nil || f.isTunnel(link) || isPPPOver(link, slices.Concat(devices[:i], devices[i+1:])) {
 			if i == 0 {
 				return nil
 			}
@@ -80,9 +80,9 @@ func sourceOn(device *net.Interface) (source netip.Addr) {
 	return source
 }
 
-// isTunnel reports whether a link runs over another uplink. PPP serves both lines and VPNs, so it is a line unless the owner says otherwise.
+// isTunnel reports whether a link runs over another uplink, by its name or its kind. PPP serves both lines and VPNs, so its kind says nothing.
 func (f *Finder) isTunnel(link netlink.Link) bool {
-	if slices.Contains(f.VPNs, link.Attrs().Name) {
+	if f.VPNs.Has(link.Attrs().Name) {
 		return true
 	}
 	switch link.Attrs().EncapType {

@@ -34,7 +34,7 @@ type Finder struct {
 	// Several says that the machine has had more than one uplink, or is expected to.
 	Several bool
 	// VPNs names the interfaces that are tunnels, though they do not look it. No dial goes round one.
-	VPNs []string
+	VPNs Names
 
 	askedOn    netip.Prefix // the machine's IPv6 subnet, for which those two hold
 	unanswered int          // dials through the NAT64, counted towards doubtAfter

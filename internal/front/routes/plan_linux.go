@@ -55,7 +55,7 @@ func plan(lans LANs, m machine) layout {
 		if k.loopback || k.name == Device {
 			continue
 		}
-		l.addDefaults(k, lans.has(k.name))
+		l.addDefaults(k, lans.Has(k.name))
 		switch {
 		case m.isPort(k) && k.subnets() == nil:
 		case m.isLAN(lans, k):
@@ -149,7 +149,7 @@ func (l *layout) addDefaults(k link, named bool) {
 
 // isLAN takes the owner's word, except for the machine's own way out, which a wildcard may have caught.
 func (m machine) isLAN(lans LANs, k link) bool {
-	return lans.has(k.name) && m.routes.gateways[k.index] == nil
+	return lans.Has(k.name) && m.routes.gateways[k.index] == nil
 }
 
 // leadsOut reports whether a link has a route to the Internet, or an address that its network has leased.
@@ -212,7 +212,7 @@ func (m machine) adviceOn(lans LANs, k link) string {
 	switch {
 	case slices.Contains(lans, k.name) && hasMainDefault:
 		return fmt.Sprintf("%s is named by --lan but has this machine's default route, so its hosts are not carried", k.name)
-	case lans.has(k.name), hasMainDefault, m.isForContainers(k):
+	case lans.Has(k.name), hasMainDefault, m.isForContainers(k):
 		return ""
 	case m.routes.otherGateways[k.index] != nil:
 		return fmt.Sprintf("%s has a default route that private addresses may not take; if it leads to your office or VPN, give --lan %[1]s", k.name)
