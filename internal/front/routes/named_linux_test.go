@@ -80,3 +80,14 @@ func TestANewGuestIsKnownBeforeTheNextMend(t *testing.T) {
 		t.Error("it has no guests")
 	}
 }
+
+// A stand-in that was given before the hotspot started could be guessed after.
+func TestANamedLANCountsBeforeItIsUp(t *testing.T) {
+	for want, lans := range map[bool]LANs{false: nil, true: {"hotspot"}} {
+		guard := &Guard{lans: lans}
+		guard.latest.Store(new(plan(lans, *newRouter())))
+		if guard.HasGuests() != want {
+			t.Errorf("with the LANs %v, it has guests: %t", lans, !want)
+		}
+	}
+}
