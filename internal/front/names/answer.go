@@ -114,7 +114,9 @@ func (r *Resolver) Answer(message []byte, dst netip.AddrPort, guest bool) Verdic
 // answer in time it gives one all the same, so a connection can still wait through an outage.
 func (r *Resolver) answerItself(q *question, read reading, guest bool) Verdict {
 	action, hasRule := r.ruleFor(q.name)
-	wantsReal := !hasRule && action == rules.Tunnel && r.prefersAddress(q.name)
+	// Where addresses are tunnelled anyway, a rule that tunnels a name needs a stand-in only to save a round trip.
+	needsNoStandIn := !hasRule || !r.tunnelsOnlySome() && r.hasGuests()
+	wantsReal := action == rules.Tunnel && needsNoStandIn && r.prefersAddress(q.name)
 	mayBeNear := q.forIPv4() && action == rules.Direct && r.mayBeNear(q.name)
 	hasPlace := mayBeNear && r.hasEarlyPlace(q.name)
 	mayBeNear = hasPlace || mayBeNear && read.searched // which is looked up in any case
@@ -155,9 +157,14 @@ func (r *Resolver) answerItself(q *question, read reading, guest bool) Verdict {
 			}
 			return q.reply(dnsmessage.RCodeNameError)
 		case mayBeNear:
-			addrs = r.nearOnes(q.name, found.addrs)
+			if addrs = r.nearOnes(q.name, found.addrs); addrs == nil {
+				addrs = r.directOnes(whole, found.addrs)
+			}
 		case wantsReal && q.forIPv4() && !slices.ContainsFunc(found.addrs, r.mayMislead):
 			addrs = found.addrs
+		}
+		if wantsReal && q.forIPv4() && len(found.addrs) == 0 && r.isOutageWithGuests() {
+			return q.reply(dnsmessage.RCodeSuccess, &dnsmessage.AResource{A: r.standIns.assignSpare(q.name).As4()})
 		}
 		if len(addrs) == 0 {
 			return r.standInReply(q, false)
@@ -168,6 +175,12 @@ func (r *Resolver) answerItself(q *question, read reading, guest bool) Verdict {
 		}
 		return q.reply(dnsmessage.RCodeSuccess, records...)
 	}}
+}
+
+// isOutageWithGuests reports whether stand-ins are to come from the range that is too large to guess in, or to repeat.
+// A guest with Windows then fails to connect, where others wait for the tunnel. See journal/real-addresses-for-guests.md.
+func (r *Resolver) isOutageWithGuests() bool {
+	return r.Connected != nil && !r.Connected() && r.hasGuests()
 }
 
 // standInReply gives a stand-in to a query for IPv4, which serves for a host that has

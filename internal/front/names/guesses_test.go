@@ -1,6 +1,7 @@
 package names
 
 import (
+	"context"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -54,35 +55,100 @@ func TestAGuestCannotFindTheSitesThatOthersVisit(t *testing.T) {
 	})
 }
 
-// afterBrowsing returns a router whose own forwarder has looked up as many sites as it can remember.
-func afterBrowsing(t *testing.T, ruleText string) *Resolver {
-	r := ruled(t, rules.Tunnel, ruleText)
-	r.Bypass, r.LANs, r.Exit = &machine{}, nowhere{}, &internet{hosts: "*"}
+// routerWith returns a machine with guests, for which every site is at 192.0.2.1.
+func routerWith(t *testing.T, byDefault rules.Action, ruleText string) *Resolver {
+	r, sites := ruled(t, byDefault, ruleText), &internet{hosts: "*"}
+	r.LANs, r.Exit, r.System = nowhere{}, sites, sites.LookUp
 	r.standIns.place.stored.Seed[0] = 1
-	for i := range maxNames {
-		meaning(t, r, fmt.Sprint(i, ".test"))
-	}
 	return r
+}
+
+// foundAfterBrowsing has a router's own forwarder look up as many sites as it can remember, and returns how many a scan finds.
+func foundAfterBrowsing(t *testing.T, r *Resolver) int {
+	for i := range maxNames {
+		name := fmt.Sprint(i, ".test")
+		if got := meaning(t, r, name); got != name && got != "192.0.2.1" {
+			t.Fatalf("%s is at %s", name, got)
+		}
+	}
+	r.Bypass = &machine{}
+	return scan(r, 1<<16)
 }
 
 func TestAGuestsFirstGuessesFindNoSite(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		if found := scan(afterBrowsing(t, ""), 1<<16); found > 0 {
+		for name, r := range map[string]*Resolver{
+			"with no rule":           routerWith(t, rules.Tunnel, ""),
+			"that a rule tunnels":    routerWith(t, rules.Tunnel, "tunnel test"),
+			"that are direct":        routerWith(t, rules.Tunnel, "direct test\ndirect 192.0.2.0/24"),
+			"that are not on a list": routerWith(t, rules.Direct, "tunnel example"),
+		} {
+			if found := foundAfterBrowsing(t, r); found > 0 {
+				t.Errorf("%d sites %s were found", found, name)
+			}
+		}
+	})
+}
+
+func TestAGuestsFirstGuessesFindNoSiteFromAnOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := routerWith(t, rules.Tunnel, "")
+		r.Exit, r.Connected = outage{t}, func() bool { return false }
+		if found := foundAfterBrowsing(t, r); found > 0 {
 			t.Errorf("%d sites were found", found)
+		}
+		r.Connected = func() bool { return true }
+		if meaning(t, r, "0.test"); !usualRange.Contains(r.standIns.assignSpare("0.test")) {
+			t.Error("an exit that is only slow leaves a guest with Windows no address")
 		}
 	})
 }
 
 func TestAGuestsFirstGuessesFindNoSiteThatHasARule(t *testing.T) {
-	testkit.KnownIssue(t, `^a few sites were found`, "with --tun, a guest that guesses stand-in addresses reaches a few of the sites that have a rule, or were looked up in an outage")
+	testkit.KnownIssue(t, `^a few sites were found`, "with --tun, a guest that guesses stand-in addresses reaches a few of the sites whose names the rules treat otherwise than their addresses, or that the exit was slow to look up")
 	synctest.Test(t, func(t *testing.T) {
 		const ceiling = 60
-		if found := scan(afterBrowsing(t, "tunnel test"), 1<<16); found > ceiling {
+		if found := foundAfterBrowsing(t, routerWith(t, rules.Direct, "tunnel test")); found > ceiling {
 			t.Errorf("the ration does not hold: %d sites", found)
 		} else if found > 0 {
 			t.Errorf("a few sites were found: %d", found)
 		}
 	})
+}
+
+func TestANameKeepsItsStandInIfItsAddressWouldFareOtherwise(t *testing.T) {
+	for _, c := range []struct {
+		byDefault    rules.Action
+		rules, other string
+	}{
+		{rules.Tunnel, "tunnel site.test\ndirect 192.0.2.0/24", ""},
+		{rules.Tunnel, "tunnel site.test\nblock 192.0.2.0/24", ""},
+		{rules.Tunnel, "direct site.test", ""},
+		{rules.Direct, "tunnel site.test", ""},
+		{rules.Direct, "tunnel 192.0.2.0/24", ""},
+		{rules.Direct, "tunnel 2001:db8::/32", "2001:db8::1"},
+		{rules.Direct, "tunnel 198.51.100.0/24", "198.51.100.1"},
+		{rules.Direct, "", "10.0.0.1"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			r, addrs := routerWith(t, c.byDefault, c.rules), []netip.Addr{netip.MustParseAddr("192.0.2.1")}
+			if c.other != "" {
+				addrs = append(addrs, netip.MustParseAddr(c.other))
+			}
+			r.System = func(context.Context, string) ([]netip.Addr, error) { return addrs, nil }
+			if got := meaning(t, r, "site.test"); got != "site.test" {
+				t.Errorf("%+v: it is at %s", c, got)
+			}
+		})
+	}
+}
+
+func TestADirectNameKeepsItsStandInOnANetworkWithoutIPv4(t *testing.T) {
+	r := routerWith(t, rules.Direct, "")
+	r.Bypass = new(cutOffMachine)
+	if got := r.directOnes(t.Context(), []netip.Addr{netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("64:ff9b::192.0.2.1")}); got != nil {
+		t.Errorf("it is at %v", got)
+	}
 }
 
 func TestOnlyAGuestThatGuessesIsKeptFromItsSites(t *testing.T) {

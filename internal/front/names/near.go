@@ -1,6 +1,7 @@
 package names
 
 import (
+	"context"
 	"net/netip"
 	"slices"
 	"time"
@@ -71,6 +72,23 @@ func (r *Resolver) nearOnes(name string, addrs []netip.Addr) (near []netip.Addr)
 		}
 	}
 	return near
+}
+
+// directOnes returns the IPv4 addresses of a direct name, if a connection to them fares as one to the name
+// would. That leaves guests no stand-in to guess. Only a stand-in can lead to IPv6, on a network that has nothing else.
+func (r *Resolver) directOnes(ctx context.Context, addrs []netip.Addr) (ipv4 []netip.Addr) {
+	for _, addr := range addrs {
+		if action, _ := r.rule(dest.Addr{IP: addr}); action != rules.Direct || !isPublic(addr) || IsStandIn(addr) {
+			return nil
+		}
+		if addr.Is4() {
+			ipv4 = append(ipv4, addr)
+		}
+	}
+	if len(ipv4) < len(addrs) && !r.reachesAny(ctx, ipv4) {
+		return nil
+	}
+	return ipv4
 }
 
 func isPublic(addr netip.Addr) bool { return addr.IsGlobalUnicast() && !isPrivate(addr) }

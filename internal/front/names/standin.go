@@ -24,7 +24,7 @@ var (
 	// usualRange is half of that for benchmarks (RFC 2544). It is routed nowhere, and every system sends to it.
 	usualRange = netip.MustParsePrefix("198.19.0.0/16")
 	// spareRange is reserved too, but Windows will not send to it. It serves while no usual address
-	// is free, and earlier releases gave out only these.
+	// is free, and in an outage on a machine with guests. Earlier releases gave out only these.
 	spareRange = netip.PrefixFrom(netip.AddrFrom4([4]byte{240}), 32-spareBits)
 )
 
@@ -72,6 +72,21 @@ func (t *standIns) assign(name string) netip.Addr {
 	if e != nil && !addr.IsValid() {
 		return t.useLocked(e).addr
 	}
+	return t.issueLocked(addr, name)
+}
+
+// assignSpare is assign, but gives a name that has no address a spare one.
+func (t *standIns) assignSpare(name string) netip.Addr {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if e := t.byName[name]; e != nil {
+		return t.useLocked(e).addr
+	}
+	return t.issueLocked(netip.Addr{}, name)
+}
+
+// issueLocked gives a name an address, or a spare one if that is not valid or not free.
+func (t *standIns) issueLocked(addr netip.Addr, name string) netip.Addr {
 	for !addr.IsValid() || t.byAddr[addr] != nil {
 		addr = t.nextSpareLocked()
 	}

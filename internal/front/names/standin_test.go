@@ -237,7 +237,7 @@ func TestARestoredStateFolderRepeatsAStandInOnlyByChance(t *testing.T) {
 }
 
 func TestARestoredStateFolderRepeatsNoStandIn(t *testing.T) {
-	testkit.KnownIssue(t, `lead to another name`, "after a client's state folder is put back from a copy, a stand-in that a guest kept, for a name with a rule or from an outage, can by chance lead to another site")
+	testkit.KnownIssue(t, `lead to another name`, "after a client's state folder is put back from a copy, a stand-in that a guest kept, for a name with a rule or a slow look-up, can by chance lead to another site")
 	const ceiling = 2600
 	if n := repeatsAfterARestore(t, 8000); n > ceiling {
 		t.Errorf("%d repeats are more than chance", n)
