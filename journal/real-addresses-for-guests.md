@@ -11,8 +11,22 @@ so after a restored state folder one could lead to another site. And the client 
 
 It costs the round trip that [was measured before](one-resolver.md), 47% of a first fetch from a new name. A machine with an idle container bridge pays it too, since a stand-in given now could be guessed by a container that starts later.
 
-**What remains.** A name with a rule needs a stand-in, because an address that two sites share cannot carry the rule. So does a name that is looked up in an outage. Those can still be guessed, 24 of 8,192 in the same scan,
-and two runs of 8,000 from one copy of a folder shared 1,778. Both tests stay as expected failures, with ceilings.
+**The second step.** At first every name with a rule kept its stand-in, and so did names in an outage and nearly all under `--tunnel-only`. We had assumed that a rule always needs one.
+It does only if it treats the name otherwise than the address. Each figure is how many of 8,192 sites the same scan finds.
+
+| Names | Change | Before | After |
+|---|---|---|---|
+| With a `tunnel` rule, where addresses are tunnelled anyway | The exit's addresses, as with no rule | 24 | 0 |
+| Direct, with addresses that all go direct, as are those off the list of `--tunnel-only` | The addresses of the look-up that was made anyway. They lose IPv6, unless the network has no IPv4. | 24 | 0 |
+| Asked in an outage | A stand-in from the range of 134 million, whose order is not in the state folder | 24 | 0 |
+| Listed for `--tunnel-only` | None | 24 | 24 |
+
+The third has a price. Windows refuses that range, so its connection fails where another guest's waits for the tunnel. To answer with a failure would have done that to all guests.
+With real processes, the large range was in use 3 s after the link was cut. A look-up that is merely slow keeps the small range, since on a lossy link Windows would otherwise often fail while the tunnel works.
+
+**What remains.** Slow look-ups, bursts, sites with only IPv6 or private addresses, and names that the rules treat otherwise than their addresses. For the last we considered giving the real address and remembering its action, and did not build it.
+A listed site's address would go direct once a reboot had lost that record, and a direct site's would draw out every site that shares it.
+So those can still be guessed, and two runs of 8,000 from one copy of a folder share about 1,800. Both tests stay as expected failures, with ceilings.
 
 **The firewall.** A guest is now refused any private address that a name leads to, unless the address itself has a route or a `direct` rule, and then it is given that address. The other way was to remember the
 address as direct. A direct site could then have answered with an address of the exit's network, and drawn its traffic out of the tunnel.

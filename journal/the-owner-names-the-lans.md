@@ -12,7 +12,7 @@ The counters, the advertisements' rules, the solicitations, the doubtful subnets
 | What of a link that is named and has the default route? | Obey, or keep it an uplink | An uplink, with a line in the log. A wildcard, or OpenWrt's `lan` zone on an access point, would otherwise open the provider's network. |
 | What of an unnamed link's public subnet? | Tunnel it, or drop it | Drop it, if the link leads nowhere. A forgotten LAN's DNS replies would otherwise come back from the exit in the clear. A second provider with no route out loses only its own subnet. |
 | A rule that routes by source | Spare its private packets, as before, or drop them | Drop them. That is the usual rule of a router with two providers. The first try also dropped the link's own subnet where such a table had only a default route, so that is spared. |
-| A PPP link | Guess from host routes and pppd's files, or ask | It is a line unless `--vpn` names it, and the log says so. The wrong guess cost a session. The wrong default now lets carriers pass a VPN that has stopped working, or with `--uplinks` one that works. |
+| A PPP link | Guess from host routes and pppd's files, or ask | It is a line unless `--vpn` names it, and the log says so. The wrong guess cost a session. The wrong default now lets carriers pass a VPN that has stopped working, or with `--uplinks` one that works. That was a leak, and [was mended](bugs/carriers-pass-a-ppp-vpn.md). |
 
 **Cost.** A router that is set up by hand, or a hotspot, is offline until its LAN is named. The script `tun-router-cuts-own-lan` builds such a router with no setting, and passes only with `--lan br-lan`.
 `TestTheHostsOfARoutersLANReachEachOther` and `TestARoutersLANIsWholeIfItStartsWithItsLineDown` check the same. Tests that used an empty namespace for a provider now give it a way out, since without one it is a container.
