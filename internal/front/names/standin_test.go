@@ -238,8 +238,14 @@ func TestARestoredStateFolderRepeatsAStandInOnlyByChance(t *testing.T) {
 
 func TestARestoredStateFolderRepeatsNoStandIn(t *testing.T) {
 	testkit.KnownIssue(t, `lead to another name`, "after a client's state folder is put back from a copy, a stand-in that a guest kept, for a name with a rule or a slow look-up, can by chance lead to another site")
-	const ceiling = 2600
-	if n := repeatsAfterARestore(t, 8000); n > ceiling {
+	testkit.Slow(t)
+	// Whole blocks repeat, so one restore can be 500 off the mean of about 2,000.
+	const ceiling, restores = 2600, 12
+	total := 0
+	for range restores {
+		total += repeatsAfterARestore(t, 8000)
+	}
+	if n := total / restores; n > ceiling {
 		t.Errorf("%d repeats are more than chance", n)
 	} else if n > 0 {
 		t.Errorf("%d addresses now lead to another name", n)
