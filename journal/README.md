@@ -165,6 +165,8 @@ An entry is *current* if no later one overturns its decision or finding. Otherwi
 |---|---|---|
 | [The middlebox](middlebox.md) | How it is built, and what it counts | Current |
 | [Links that vary, and links that are shared](links-in-the-lab.md) | Recordings, a generator and neighbours, how true they are, and the third release on them | Partly replaced by [Testing the lab's links and rules from outside](testing-the-lab.md) |
+| [Phones, boxes that meddle with TCP, and a population](people.md) | What the lab could not see, how `people` is drawn and judged, and its first figures | Current |
+| [Fetches beside their floors](fetches-beside-their-floors.md) | Simulated users on `field`, and how much of their wait is ours | Current |
 | [Rules that go by names, hellos and packets](the-censors-rules.md) | What the censor reads, and the third release under those rules | Current |
 | [Testing the lab's links and rules from outside](testing-the-lab.md) | What held and what did not, a generator that covers the recordings, and the causes of the collapse beside CUBIC and of false alarms | Current |
 | [The simulator](simulator.md) | Running the real exit on a virtual clock, and what that found | Current |
@@ -645,6 +647,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [Loosened tests, restored](loosened-tests-restored.md)
 - [Ceilings for the pilot's expected failures](ceilings-for-the-pilot.md)
 - [Setup and status told the operator the wrong thing](bugs/what-the-operator-was-told.md)
+- [A client that loses UDP goes on dialling quic](bugs/dials-after-udp-is-lost.md)
 - [A retired exit keeps the key that assigns relays](bugs/a-retired-exits-key.md)
 - [Carriers went round a PPP VPN](bugs/carriers-pass-a-ppp-vpn.md)
 - [A review of the changed tests of `--tun` and of cut streams](review-of-changed-device-tests.md)
