@@ -55,20 +55,29 @@ func (v Verdicts) best() (best Verdict) {
 	return best
 }
 
+// allBlocked returns the verdicts on a relay that is down.
+func allBlocked() (v Verdicts) {
+	for kind := range v {
+		v[kind] = Blocked
+	}
+	return v
+}
+
 // verdictAt has the place of each kind's two bits in a byte. The third is free.
 var verdictAt = [...]int{0, 2, 5}
 
-var _ = verdictAt[carrier.NumKinds-1] // a fourth kind needs a longer encoding
+// ratedKinds is how many kinds have a place there. The verdict on any other arrives as Unknown.
+const ratedKinds = min(carrier.NumKinds, len(verdictAt))
 
 func (v Verdicts) pack() (b byte) {
-	for kind, verdict := range v {
-		b |= byte(verdict) << verdictAt[kind]
+	for kind := range ratedKinds {
+		b |= byte(v[kind]) << verdictAt[kind]
 	}
 	return b
 }
 
 func unpack(b byte) (v Verdicts) {
-	for kind := range v {
+	for kind := range ratedKinds {
 		v[kind] = Verdict(b >> verdictAt[kind] & 3)
 	}
 	return v

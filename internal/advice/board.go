@@ -247,7 +247,7 @@ func (p *posting) claim(n Network) Verdicts {
 
 func (p *posting) verdicts(n Network) Verdicts {
 	if p.down() {
-		return Verdicts{Blocked, Blocked}
+		return allBlocked()
 	}
 	kinds := p.claim(n)
 	for kind, v := range kinds {
@@ -283,7 +283,7 @@ func (b *Board) Advise(n Network, relays []Subject) Advice {
 		a[i] = Entry{r.At, Rating{Weight: EvenWeight}}
 		switch p := b.relays[r.Relay]; {
 		case p == nil && b.ticks >= unheardTicks:
-			a[i].Kinds = Verdicts{Blocked, Blocked}
+			a[i].Kinds = allBlocked()
 		case p != nil && p.at == r.At:
 			a[i].Back = p.back > 0 && !p.down()
 			if postings[i], a[i].Kinds = p, p.verdicts(n); a[i].Kinds.Usable() {

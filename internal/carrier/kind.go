@@ -3,7 +3,6 @@ package carrier
 import (
 	"fmt"
 	"iter"
-	"math"
 	"strings"
 	"time"
 )
@@ -132,17 +131,3 @@ func (k *Kind) UnmarshalText(text []byte) error {
 	}
 	return fmt.Errorf("unknown carrier kind %q: want %s", text, strings.Join(names, " or "))
 }
-
-// An ID names one carrier at a relay. IDs count up from a random start, so one
-// is not used again soon, even across a restart. Its remainder by NumKinds is the
-// carrier's kind, so a relay and its exits must agree on how many kinds there are.
-type ID uint32
-
-// NewID returns the ID of a relay's nth carrier.
-func NewID(n uint32, kind Kind) ID {
-	const serials = (math.MaxUint32 + 1) / NumKinds
-	return ID(n%serials*NumKinds + uint32(kind))
-}
-
-// Kind returns the carrier's kind.
-func (id ID) Kind() Kind { return Kind(id % NumKinds) }

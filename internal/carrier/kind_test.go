@@ -1,7 +1,6 @@
 package carrier_test
 
 import (
-	"math"
 	"testing"
 
 	"larchway.example/larchway/internal/carrier"
@@ -15,16 +14,6 @@ func TestEveryKindHasAWholeRow(t *testing.T) {
 		}
 		if k.Transport() == "" || k.RoundTrips() == 0 || k.FirstRepeat() == 0 || k.Handshake(true) == 0 || k.Handshake(true) > k.Handshake(false) {
 			t.Errorf("%v lacks a trait", k)
-		}
-	}
-}
-
-func TestAnIDKeepsItsKindWhenTheCountWraps(t *testing.T) {
-	for k := range carrier.Kinds() {
-		for _, n := range []uint32{0, 1, math.MaxUint32 / 2, math.MaxUint32/2 + 1, math.MaxUint32} {
-			if got := carrier.NewID(n, k).Kind(); got != k {
-				t.Errorf("carrier %d of kind %v has an ID of kind %v", n, k, got)
-			}
 		}
 	}
 }
