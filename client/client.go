@@ -126,7 +126,7 @@ func New(config Config) (*Client, error) {
 		return nil, err
 	}
 	reaches := func(r fleet.Relay) bool { return r.Addr.Addr().Is4() == config.LocalAddr.Unmap().Is4() }
-	if config.LocalAddr.IsValid() && !config.LocalAddr.IsUnspecified() && !slices.ContainsFunc(invite.Addresses(), reaches) {
+	if config.LocalAddr.IsValid() && !config.LocalAddr.IsUnspecified() && !slices.ContainsFunc(fleet.ByAddress(invite.Addresses()), reaches) {
 		return nil, fmt.Errorf("the local address %v is of an IP version that none of the invite's relays has", config.LocalAddr)
 	}
 	if config.MemoryLimit == 0 {

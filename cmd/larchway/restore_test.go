@@ -498,7 +498,7 @@ func TestKeptSettingsUndoNothingThatIsSigned(t *testing.T) {
 	)
 	d.run("node set --name r1 --listen 127.0.0.1:8080 --spare= --keep-settings")
 	relay := d.file("r1.toml").Record.Relay
-	equal(t, "its name and kinds", []any{relay.ServerName, relay.TLSOnly}, []any{"second.example", true})
+	equal(t, "its name and kinds", []any{relay.ServerName, relay.Proxied()}, []any{"second.example", true})
 }
 
 func TestRetiringANodeOfflineSparesTheTrueHolderOfItsID(t *testing.T) {

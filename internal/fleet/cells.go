@@ -111,12 +111,15 @@ func (k PublicKey) VerifyCellAddress(r Relay, leave []byte) error {
 	if _, err := k.open(forDelegation, leave); err != nil {
 		return err
 	}
-	if d, err := ParseDelegation(leave); err != nil || d.Relay != r.ID || !d.Covers(r.Addr) {
+	if d, err := ParseDelegation(leave); err != nil || !d.allows(&r) {
 		return fmt.Errorf("relay %d has no leave to serve at %s", r.ID, r.Addr)
 	}
 	const longest = 63 // keeps a list within one note
 	if len(r.ServerName) > longest {
 		return fmt.Errorf("a server name of over %d characters", longest)
+	}
+	if len(r.ServerName)+len(r.Endpoints.encoded) > longest {
+		return errors.New("too many endpoints for a cell's address")
 	}
 	return r.validate()
 }

@@ -26,7 +26,9 @@ import (
 const (
 	InviteScheme = "larchway://"
 
-	inviteFormat  = 3 // format 2 has no cells; format 1 also has no key, no mirrors, and one revision for all relays
+	// Format 3 has only the usual endpoints, and format 2 also has no cells.
+	// Format 1 also has no key, no mirrors, and one revision for all relays.
+	inviteFormat  = 4
 	inviteHeadLen = 3
 	maxPastedLen  = 64 << 10
 )
@@ -60,12 +62,15 @@ func (inv *Invite) Addresses() []Relay { return slices.Concat(inv.Relays, inv.Ce
 
 // format is the oldest that will do. That keeps an old link's text as it was, and a client knows its saved state by that.
 func (inv *Invite) format() byte {
-	if inv.Key == nil {
+	switch {
+	case inv.Key == nil:
 		return 1
-	} else if len(inv.Cells.Addresses) == 0 {
-		return 2
+	case slices.ContainsFunc(inv.Addresses(), func(r Relay) bool { return !r.Endpoints.usual() }):
+		return 4
+	case len(inv.Cells.Addresses) > 0:
+		return 3
 	}
-	return inviteFormat
+	return 2
 }
 
 // String returns the invite as a link.
@@ -162,6 +167,9 @@ func parseLink(link string) (*Invite, error) {
 	if inv.Account, err = inv.Authority.VerifyToken(inv.Token); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInviteDamaged, err)
 	}
+	if len(ByAddress(inv.Addresses())) == 0 {
+		return nil, errors.New("the invite's relays take only kinds of carrier that need a newer release of Larchway")
+	}
 	return inv, nil
 }
 
@@ -229,7 +237,10 @@ func (inv *Invite) read(format byte, s cryptobyte.String) bool {
 		return false
 	}
 	var cells cryptobyte.String
-	if format > 2 && (!s.ReadUint16LengthPrefixed(&cells) || !inv.Cells.read(cells) || len(inv.Cells.Addresses) == 0) {
+	if format > 2 && (!s.ReadUint16LengthPrefixed(&cells) || !inv.Cells.read(cells)) {
+		return false
+	}
+	if format == 3 && len(inv.Cells.Addresses) == 0 {
 		return false
 	}
 	for !s.Empty() {

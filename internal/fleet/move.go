@@ -49,6 +49,16 @@ func (d *Delegation) Covers(addr netip.AddrPort) bool {
 	return d.Range.Contains(addr.Addr()) && addr.Port() == d.Port
 }
 
+// allows reports whether r is the relay's entry, and leads to no address outside the delegation.
+func (d *Delegation) allows(r *Relay) bool {
+	for e := range r.listed() {
+		if !d.Covers(e.Addr) {
+			return false
+		}
+	}
+	return r.ID == d.Relay && d.Covers(r.Addr)
+}
+
 // SignDelegation returns d as it travels. It ignores d.Signed.
 func (s Signer) SignDelegation(d Delegation) ([]byte, error) {
 	// A wider range would let a seized relay aim its users at almost anyone.
@@ -110,7 +120,7 @@ func (r *Record) readMove(s *cryptobyte.String) bool {
 	}
 	r.delegation, r.Revision, r.Pool = d, d.Revision+uint64(r.Moves), d.Pool
 	r.Relay = &Relay{Revision: r.Revision}
-	return r.Relay.read(s) && r.Relay.ID == d.Relay && d.Covers(r.Relay.Addr) && r.Relay.validate() == nil
+	return r.Relay.read(s) && d.allows(r.Relay) && r.Relay.validate() == nil
 }
 
 func (k PublicKey) verifyMove(signed []byte) (*Record, error) {

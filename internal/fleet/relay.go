@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -12,9 +13,10 @@ import (
 )
 
 const (
-	flagTLSOnly = 1 << iota
+	flagProxied = 1 << iota // stands for proxiedEndpoints
 	flagPinned
 	flagCDNHost
+	flagEndpoints // the entry ends with a list of them
 )
 
 // A Relay is what a client needs to dial one relay.
@@ -24,20 +26,23 @@ type Relay struct {
 	// format 1 keeps only the latest among its entries, and gives it to them all.
 	Revision uint64
 
-	Addr        netip.AddrPort // for both TCP and UDP
+	// Addr is the relay's own address, by which the fleet knows it.
+	Addr      netip.AddrPort
+	Endpoints Endpoints `json:",omitzero"`
+
 	Secret      carrier.Secret
 	Pin         carrier.Pin // zero verifies the certificate in the ordinary way
 	ServerName  string
 	Fingerprint carrier.Fingerprint
 	Padding     carrier.Padding
-	TLSOnly     bool   // behind a reverse proxy, which QUIC cannot cross
 	CDNHost     string // as in carrier.Target
 }
 
-// Target returns how to open a carrier of one kind to r.
+// Target returns how to open a carrier of one kind to r: at its endpoint of that kind, or else at its own address.
 func (r *Relay) Target(kind carrier.Kind) carrier.Target {
+	e, _ := r.Endpoint(kind)
 	return carrier.Target{
-		Addr: r.Addr, Kind: kind, Secret: r.Secret, Pin: r.Pin,
+		Addr: cmp.Or(e.Addr, r.Addr), Kind: kind, Secret: r.Secret, Pin: r.Pin,
 		ServerName: r.ServerName, CDNHost: r.CDNHost, Fingerprint: r.Fingerprint, Padding: r.Padding,
 	}
 }
@@ -48,7 +53,22 @@ var hostPattern = regexp.MustCompile(`^([a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?\.)*[a
 const maxServerName = 128
 
 func (r *Relay) validate() error {
-	return errors.Join(checkAddr(r.Addr), CheckServerName(r.ServerName), r.checkCDNHost())
+	return errors.Join(checkAddr(r.Addr), CheckServerName(r.ServerName), r.checkCDNHost(), r.checkEndpoints())
+}
+
+func (r *Relay) checkEndpoints() error {
+	if r.Endpoints.usual() {
+		return nil
+	}
+	if len(r.ServerName)+len(r.CDNHost)+len(r.Endpoints.encoded) >= maxServerName-1 {
+		return errors.New("the relay's endpoints and names are too long together")
+	}
+	for e := range r.listed() {
+		if err := checkAddr(e.Addr); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *Relay) checkCDNHost() error {
@@ -65,8 +85,11 @@ func (r *Relay) checkCDNHost() error {
 // add leaves out Revision, which the enclosing record or invite holds.
 func (r *Relay) add(b *cryptobyte.Builder) {
 	var flags uint8
-	if r.TLSOnly {
-		flags |= flagTLSOnly
+	if r.Endpoints == proxiedEndpoints {
+		flags |= flagProxied
+	}
+	if !r.Endpoints.usual() {
+		flags |= flagEndpoints
 	}
 	if r.Pin != (carrier.Pin{}) {
 		flags |= flagPinned
@@ -87,12 +110,28 @@ func (r *Relay) add(b *cryptobyte.Builder) {
 	if flags&flagCDNHost != 0 {
 		addShort(b, r.CDNHost)
 	}
+	if flags&flagEndpoints != 0 {
+		addShort(b, r.Endpoints.encoded)
+	}
 }
 
 func (r *Relay) read(s *cryptobyte.String) bool {
 	var flags uint8
 	ok := s.ReadUint16(&r.ID) && s.ReadUint8(&flags) && s.ReadUint8((*uint8)(&r.Fingerprint)) &&
 		s.ReadUint8((*uint8)(&r.Padding)) && readAddr(s, &r.Addr) && readShort(s, &r.ServerName) && s.CopyBytes(r.Secret[:])
-	r.TLSOnly = flags&flagTLSOnly != 0
-	return ok && (flags&flagPinned == 0 || s.CopyBytes(r.Pin[:])) && (flags&flagCDNHost == 0 || readShort(s, &r.CDNHost))
+	if !ok {
+		return false
+	}
+	if flags&flagPinned != 0 && !s.CopyBytes(r.Pin[:]) {
+		return false
+	}
+	if flags&flagCDNHost != 0 && !readShort(s, &r.CDNHost) {
+		return false
+	}
+	if flags&flagEndpoints == 0 {
+		r.Endpoints = UsualEndpoints(flags&flagProxied != 0)
+		return true
+	}
+	var list string
+	return readShort(s, &list) && r.Endpoints.decode(list)
 }

@@ -86,4 +86,4 @@ func (l NameList) Find(tag NameTag) (ServerName, bool) {
 
 // TakesAnyName reports whether r may be dialled by a name that is not its own. Only a pin
 // can then tell that it is r, and a reverse proxy would look for another site.
-func (r *Relay) TakesAnyName() bool { return r.Pin != carrier.Pin{} && !r.TLSOnly }
+func (r *Relay) TakesAnyName() bool { return r.Pin != carrier.Pin{} && !r.Proxied() }

@@ -26,7 +26,7 @@ func (w *world) withCDN() *fetch {
 func (w *world) leaveOnlyTLS(byCDN bool) {
 	w.fault("set block-udp=true")
 	for _, r := range w.Invite.Relays {
-		if r.TLSOnly != byCDN {
+		if r.Proxied() != byCDN {
 			w.fault(fmt.Sprint("burn relay=", r.Addr))
 		}
 	}

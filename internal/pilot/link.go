@@ -289,9 +289,9 @@ func (p *Pilot) handlePong(now Time, l *link, payload []byte) {
 	// The client is where all its relays say that it is.
 	public := l.Source().Addr()
 	elsewhere := func(c *pool.Carrier) bool {
-		return c.Alive() && c.Source().IsValid() && !c.Relay.TLSOnly && c.Source().Addr() != public
+		return c.Alive() && c.Source().IsValid() && !c.Relay.Proxied() && c.Source().Addr() != public
 	}
-	if source != l.Source() && !l.Relay.TLSOnly && l.Uplink == p.pool.Main() && !p.pool.AnyOn(l.Uplink, elsewhere) {
+	if source != l.Source() && !l.Relay.Proxied() && l.Uplink == p.pool.Main() && !p.pool.AnyOn(l.Uplink, elsewhere) {
 		p.history.Record.Locate(public)
 	}
 	// TCP delivers an outage's pongs all at once. No probe that the exit could have answered went with those.

@@ -287,7 +287,7 @@ func (n *Node) at(r *fleet.Record) *Node {
 		next.Addr, next.Zone = r.Exit.Addr, r.Exit.Zone
 	} else {
 		next.Addr, next.Fingerprint, next.Padding, next.Pin = r.Relay.Addr, r.Relay.Fingerprint, new(r.Relay.Padding), n.ownPin(r.Relay)
-		next.Settings.BehindProxy, next.CDNHost = r.Relay.TLSOnly, r.Relay.CDNHost
+		next.Settings.BehindProxy, next.CDNHost = r.Relay.Proxied(), r.Relay.CDNHost
 		switch name := r.Relay.ServerName; {
 		case n.Seed == nil || name != n.Record.Relay.ServerName && name != n.cover(r.Relay).Name():
 			next.ServerName = name

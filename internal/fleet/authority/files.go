@@ -223,7 +223,7 @@ func (a *Authority) Recover(path string) error {
 	if n.Role == fleet.RoleRelay {
 		signed := n.Record.Relay
 		n.ServerName, n.Pin, n.Spares, n.MoveWithin = "", n.ownPin(signed), file.Spares(), file.Ranges()
-		n.Settings.BehindProxy, n.CDNHost = signed.TLSOnly, signed.CDNHost
+		n.Settings.BehindProxy, n.CDNHost = signed.Proxied(), signed.CDNHost
 		if renamed := !latest && signed.ServerName != file.Record.Relay.ServerName; !renamed && !file.NameIsMadeUp() {
 			n.ServerName = file.Record.Relay.ServerName
 		} else if renamed && signed.ServerName != n.cover(signed).Name() {

@@ -310,7 +310,7 @@ func (n *Node) relay() *fleet.Relay {
 func (n *Node) relayAs(d disguise) *fleet.Relay {
 	r := &fleet.Relay{
 		ID: n.ID, Addr: n.Addr, Secret: d.secret, Pin: n.Pin, ServerName: cmp.Or(n.ServerName, d.serverName),
-		Fingerprint: n.Fingerprint, Padding: carrier.DefaultPadding, TLSOnly: n.Settings.BehindProxy, CDNHost: n.CDNHost,
+		Fingerprint: n.Fingerprint, Padding: carrier.DefaultPadding, Endpoints: fleet.UsualEndpoints(n.Settings.BehindProxy), CDNHost: n.CDNHost,
 	}
 	if n.Padding != nil {
 		r.Padding = *n.Padding

@@ -193,7 +193,7 @@ func (s *Settings) check(r *fleet.Record, ownCertificate bool) error {
 		return conflict("behind-proxy", "the proxy holds the certificate, so leave acme and cert-file unset")
 	case s.BehindProxy && !s.Listen.IsValid():
 		return conflict("behind-proxy", "it needs listen, the address to which the proxy forwards")
-	case s.BehindProxy != r.Relay.TLSOnly:
+	case s.BehindProxy != r.Relay.Proxied():
 		return conflict("behind-proxy", announce)
 	case s.OwnCertificate() != ownCertificate:
 		if s.ACME {

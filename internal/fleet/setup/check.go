@@ -29,12 +29,13 @@ func (s *Server) CheckLogins(ctx context.Context, relay *fleet.Relay) error {
 	var errs [carrier.NumKinds]error
 	var wg sync.WaitGroup
 	for kind := range carrier.Kinds() {
-		if relay.TLSOnly && kind != carrier.TLS {
+		e, offered := relay.Endpoint(kind)
+		if !offered {
 			continue
 		}
 		wg.Go(func() {
 			if err := tryCarrier(ctx, relay.Target(kind)); err != nil {
-				errs[kind] = fmt.Errorf("%s port %d: %w", strings.ToUpper(string(kind.Transport())), relay.Addr.Port(), err)
+				errs[kind] = fmt.Errorf("%s port %d: %w", strings.ToUpper(string(kind.Transport())), e.Addr.Port(), err)
 			}
 		})
 	}

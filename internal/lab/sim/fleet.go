@@ -109,7 +109,7 @@ func (w *world) relayEntries() (entries []fleet.Relay) {
 
 // relayAt returns nil for an address that no relay has any more.
 func (w *world) relayAt(addr netip.AddrPort) *relay {
-	if i := slices.IndexFunc(w.relays, func(r *relay) bool { return r.Addr == addr }); i >= 0 {
+	if i := slices.IndexFunc(w.relays, func(r *relay) bool { return r.serves(addr) }); i >= 0 {
 		return w.relays[i]
 	}
 	return nil

@@ -40,9 +40,19 @@ func (r *relay) carrier(id uint32) *wire {
 	return nil
 }
 
+// serves reports whether addr is the relay's own, or that of one of its endpoints.
+func (r *relay) serves(addr netip.AddrPort) bool {
+	for e := range r.Offered() {
+		if e.Addr == addr {
+			return true
+		}
+	}
+	return r.Addr == addr
+}
+
 // accept reports whether the relay takes the carrier, or has already.
 func (r *relay) accept(c *wire) bool {
-	if c.route.Carrier == 0 && !r.draining && r.Addr == c.key.Relay {
+	if c.route.Carrier == 0 && !r.draining && r.serves(c.key.Relay) {
 		r.w.carriers++
 		c.accepted = r.w.Now
 		c.route = trunk.Route{Relay: r.ID, Carrier: r.w.carriers}

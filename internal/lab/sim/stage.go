@@ -124,9 +124,12 @@ func (s *Stage) NarrowTrunks(addr netip.AddrPort, size int) {
 }
 
 // BehindCDN has a relay take only tls. The client learns of that from its link, at its next start.
-func (s *Stage) BehindCDN(addr netip.AddrPort) {
+func (s *Stage) BehindCDN(addr netip.AddrPort) { s.SetEndpoints(addr, fleet.UsualEndpoints(true)) }
+
+// SetEndpoints changes a relay's endpoints, in its record and in the client's link.
+func (s *Stage) SetEndpoints(addr netip.AddrPort, endpoints fleet.Endpoints) {
 	r := s.w.relayAt(addr)
-	r.TLSOnly, r.Revision = true, r.Revision+1
+	r.Endpoints, r.Revision = endpoints, r.Revision+1
 	s.w.signRelays()
 	s.Invite.Relays[slices.IndexFunc(s.Invite.Relays, func(r fleet.Relay) bool { return r.Addr == addr })] = r.Relay
 }

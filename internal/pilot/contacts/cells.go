@@ -13,16 +13,19 @@ import (
 // Own returns the account's relays at their own addresses. The caller must not change them.
 func (d *Directory) Own() []fleet.Relay { return d.relays }
 
-// Relays returns every address that the account has, of which there is at least one. The
-// caller must not change them.
+// Relays returns an entry for every address at which the account can dial a kind that
+// this release knows. The caller must not change them.
 func (d *Directory) Relays() []fleet.Relay {
-	switch {
-	case len(d.relays) == 0:
-		return d.lastCells
-	case len(d.cells.Addresses) == 0:
-		return d.relays
-	case d.all == nil || d.allFrom != &d.relays[0]: // which is only ever replaced whole
-		d.all, d.allFrom = slices.Concat(d.relays, d.lastCells), &d.relays[0]
+	var first *fleet.Relay // tells one list from another, since each is only ever replaced whole
+	if len(d.relays) > 0 {
+		first = &d.relays[0]
+	}
+	if d.all == nil || d.allFrom != first {
+		cells := d.cells.Relays()
+		if first == nil {
+			cells = d.lastCells
+		}
+		d.all, d.allFrom = fleet.ByAddress(slices.Concat(d.relays, cells)), first
 	}
 	return d.all
 }

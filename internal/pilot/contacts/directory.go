@@ -78,7 +78,7 @@ type Directory struct {
 	// lastCells are the addresses of the latest list that had any.
 	lastCells []fleet.Relay
 	shuns     bool
-	// all is relays and then the cells' addresses, as of when relays began at allFrom.
+	// all is what Relays returns, as of when relays began at allFrom.
 	all     []fleet.Relay
 	allFrom *fleet.Relay
 

@@ -161,8 +161,8 @@ func (s *Situation) choose(w *want) {
 		relay, w.Victim = w.relay, cmp.Or(s.carrierTo(w.relay), w.Victim)
 	}
 	// The relays that are left may have failed only by this kind.
-	for kind := w.Dial.Kind + 1; kind.Known() && relay == nil && !s.History.answered[w.Dial.Kind] && (w.Victim == nil || !w.Victim.Alive()); kind++ {
-		w.Dial.Kind = kind
+	for relay == nil && s.mayTryNextKind(w) {
+		w.Dial.Kind = s.kindAfter(w.Dial.Kind)
 		s.disguise(w)
 		relay, ready = s.best(w)
 	}
@@ -182,7 +182,7 @@ func (s *Situation) choose(w *want) {
 	switch {
 	case w.lastCall && listens(w.Dial.Kind) && !listens(way.Kind):
 		w.Dial.Patience, w.Dial.Longer = singleShot, 0 // its repeats would take the places of later slots
-	case !w.lastCall && (way.Kind != w.Dial.Kind || relay.TLSOnly):
+	case !w.lastCall && (way.Kind != w.Dial.Kind || relay.Proxied()):
 		w.Dial.Patience = max(w.Dial.Patience, min(longDial, w.longest))
 	}
 	w.Dial.Relay, w.Dial.Route = *relay, routes[w.uplink%len(routes)]
@@ -190,6 +190,12 @@ func (s *Situation) choose(w *want) {
 	if !wears(way, w.Dial.Disguise) {
 		w.Dial.Disguise, w.Dial.Evasive = carrier.Disguise{Kind: way.Kind}, false
 	}
+}
+
+// mayTryNextKind reports whether w can turn from an unanswered kind to a later one, at no cost of a live carrier.
+func (s *Situation) mayTryNextKind(w *want) bool {
+	spares := w.Victim == nil || !w.Victim.Alive()
+	return spares && !s.History.answered[w.Dial.Kind] && s.kindAfter(w.Dial.Kind) > w.Dial.Kind
 }
 
 // redial returns a useless carrier whose relay is to be dialled in place of free, which may be nil.

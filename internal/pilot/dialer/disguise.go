@@ -54,7 +54,7 @@ func (s *Situation) evade(kind carrier.Kind) prospect {
 	_, overdue := s.overdueKind()
 	open := func(other carrier.Kind) bool { return !overdue && s.objections(other) <= s.objections(kind) }
 	best := s.bestProspect(kind, open)
-	if messenger := cheapest(func(k carrier.Kind) float64 { return float64(k.RoundTrips()) }); s.needsNews(best) && open(messenger) && s.History.answered[messenger] {
+	if messenger := s.cheapest(func(k carrier.Kind) float64 { return float64(k.RoundTrips()) }); s.needsNews(best) && open(messenger) && s.History.answered[messenger] {
 		return s.bestOf(messenger)
 	}
 	return best
@@ -80,7 +80,7 @@ func (s *Situation) bestProspect(kind carrier.Kind, open func(carrier.Kind) bool
 	best := s.prospect(carrier.Disguise{Kind: kind})
 	if best.chance < 0.5 {
 		highest := s.worth(best)
-		for other := range carrier.Kinds() {
+		for other := range s.kinds() {
 			if other != kind && !open(other) {
 				continue
 			}
@@ -161,7 +161,7 @@ func (s *Situation) prior(d carrier.Disguise) float64 {
 	if d.Plain() {
 		// Most censors freeze every kind alike.
 		prior := priorPlain
-		for kind := range carrier.Kinds() {
+		for kind := range s.kinds() {
 			if other := (carrier.Disguise{Kind: kind}); other != d && !s.History.Record.Trial(s.Now, other).Worked() {
 				prior = min(prior, s.afterFreezes(other, s.lead(other).Chance(priorPlain)))
 			}

@@ -1,6 +1,7 @@
 package dialer
 
 import (
+	"iter"
 	"math"
 	"slices"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"larchway.example/larchway/internal/advice"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/dial"
+	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/pilot/pool"
 	"larchway.example/larchway/internal/pilot/ways"
 )
@@ -38,10 +40,40 @@ const (
 // silenceWeights has a silence count for less over TCP, which fewer networks block.
 var silenceWeights = map[carrier.Transport]float64{carrier.UDP: 1, carrier.TCP: 0.75}
 
+// kinds yields those that are in play, in the order of their numbers.
+func (s *Situation) kinds() iter.Seq[carrier.Kind] {
+	return func(yield func(carrier.Kind) bool) {
+		for kind := range carrier.Kinds() {
+			if s.inPlay(kind) && !yield(kind) {
+				return
+			}
+		}
+	}
+}
+
+// inPlay reports whether a kind is worth a thought. The schedules of dials count on
+// quic and tls, and any other takes no turn unless one of the account's relays offers it.
+func (s *Situation) inPlay(kind carrier.Kind) bool {
+	return kind <= carrier.TLS || slices.ContainsFunc(s.Directory.Relays(), func(r fleet.Relay) bool {
+		_, offered := r.Endpoint(kind)
+		return offered
+	})
+}
+
+// kindAfter returns the next kind that is in play, or else the first, which is the zero Kind.
+func (s *Situation) kindAfter(kind carrier.Kind) (next carrier.Kind) {
+	for later := range s.kinds() {
+		if later > kind {
+			return later
+		}
+	}
+	return 0
+}
+
 // cheapest returns the kind with the lowest cost. Ties go to the one with the lower number.
-func cheapest(cost func(carrier.Kind) float64) (best carrier.Kind) {
+func (s *Situation) cheapest(cost func(carrier.Kind) float64) (best carrier.Kind) {
 	lowest := math.Inf(1)
-	for kind := range carrier.Kinds() {
+	for kind := range s.kinds() {
 		if c := cost(kind); c < lowest {
 			best, lowest = kind, c
 		}
@@ -74,7 +106,7 @@ func (s *Situation) isBlocked(kind carrier.Kind) bool {
 
 // UDPBlocked reports whether this network seems to block every way over UDP.
 func (s *Situation) UDPBlocked() bool {
-	for kind := range carrier.Kinds() {
+	for kind := range s.kinds() {
 		if kind.Transport() == carrier.UDP && !s.isBlocked(kind) {
 			return false
 		}
@@ -112,7 +144,7 @@ func (s *Situation) likeliestKind() carrier.Kind {
 	if s.History.allFreeze {
 		return s.richestKind()
 	}
-	return cheapest(s.objections)
+	return s.cheapest(s.objections)
 }
 
 // richestKind is the kind whose recent carriers brought most before they froze.
@@ -121,7 +153,7 @@ func (s *Situation) likeliestKind() carrier.Kind {
 // handshakes, since its streams then stand for seconds too. See journal/all-freeze.md.
 func (s *Situation) richestKind() carrier.Kind {
 	const lately, perObjection, untried = 0.35, 1 << 30, -1 << 24
-	return cheapest(func(kind carrier.Kind) float64 {
+	return s.cheapest(func(kind carrier.Kind) float64 {
 		cost := perObjection * s.objections(kind)
 		if y := s.History.yield[kind]; y.weight > lately {
 			if kind.Ordered() && s.Pool.Lossy() && s.History.handshake > kind.FirstRepeat() {
@@ -139,7 +171,7 @@ func (s *Situation) rescueKind(device string) carrier.Kind {
 		return kind
 	}
 	h, likeliest := s.History, s.likeliestKind()
-	return cheapest(func(kind carrier.Kind) (cost float64) {
+	return s.cheapest(func(kind carrier.Kind) (cost float64) {
 		if kind == likeliest && (h.anyAnswered() || s.justProven(kind)) {
 			cost -= lead
 		} else if kind == likeliest {
@@ -193,7 +225,7 @@ func (s *Situation) deaf(kind carrier.Kind) bool {
 // silence so far may be mere chance. The quick dials come first.
 func (s *Situation) overdueKind() (carrier.Kind, bool) {
 	h, began := s.History, s.Pool.Began()
-	for kind := range carrier.Kinds() {
+	for kind := range s.kinds() {
 		every := lookEvery
 		if !listens(kind) {
 			every += lookEvery / 2 // its repeats take a second place
@@ -205,7 +237,7 @@ func (s *Situation) overdueKind() (carrier.Kind, bool) {
 			return kind, true
 		}
 	}
-	for kind := range carrier.Kinds() {
+	for kind := range s.kinds() {
 		from := quickDials
 		if s.isBlocked(kind) {
 			from++
@@ -240,7 +272,7 @@ func (s *Situation) looks(kind carrier.Kind) bool {
 
 // lastTurn returns when the last dial began that was no mere look.
 func (s *Situation) lastTurn() (last Time) {
-	for kind := range carrier.Kinds() {
+	for kind := range s.kinds() {
 		if !s.looks(kind) {
 			last = max(last, s.History.lastOf[kind])
 		}
@@ -260,7 +292,7 @@ func (s *Situation) spareKind(hopeful int) (kind carrier.Kind) {
 	}
 	// A second that is still shaking hands may never finish.
 	lone := hopeful == 1 || hopeful == 2 && s.Pool.Any(func(c *pool.Carrier) bool { return c.Kind.Ordered() && c.State == pool.Dialing })
-	for kind = range carrier.Kinds() {
+	for kind = range s.kinds() {
 		var works, trusted, trying bool
 		for _, c := range s.Pool.Carriers {
 			if c.Kind == kind {
@@ -285,7 +317,7 @@ func (s *Situation) spareKind(hopeful int) (kind carrier.Kind) {
 // kind works again.
 func (s *Situation) lookAgain(w want) (want, bool) {
 	retry, blocked := Time(0), false
-	for kind := range carrier.Kinds() {
+	for kind := range s.kinds() {
 		if blocked || s.Pool.Any(func(c *pool.Carrier) bool { return c.Kind == kind && answers(c) }) {
 			break
 		}
@@ -302,7 +334,7 @@ func (s *Situation) lookAgain(w want) (want, bool) {
 // Freezes reports whether this network is known to freeze some connections.
 func (s *Situation) Freezes() bool {
 	for _, r := range s.Directory.Relays() {
-		for kind := range carrier.Kinds() {
+		for kind := range s.kinds() {
 			if s.Directory.Advice(r.Addr, kind).Verdict == advice.Freezes {
 				return true
 			}

@@ -136,7 +136,7 @@ func (s *Situation) forecast() forecast {
 
 func (s *Situation) mixed() bool {
 	has := func(cdn bool) bool {
-		return slices.ContainsFunc(s.Directory.Relays(), func(r fleet.Relay) bool { return r.TLSOnly == cdn && s.mayWork(&r) })
+		return slices.ContainsFunc(s.Directory.Relays(), func(r fleet.Relay) bool { return r.Proxied() == cdn && s.mayWork(&r) })
 	}
 	return has(true) && has(false)
 }
@@ -254,12 +254,12 @@ func (s *Situation) callGoesOn() bool {
 
 // poorLastHope reports whether a last dial should rather go to a relay of the other sort. A CDN's take no UDP.
 func (s *Situation) poorLastHope(w *want, r *fleet.Relay) bool {
-	return w.lastCall && (r.TLSOnly && listens(w.Dial.Kind) || r.TLSOnly != w.cdn && s.forecast().mixed)
+	return w.lastCall && (r.Proxied() && listens(w.Dial.Kind) || r.Proxied() != w.cdn && s.forecast().mixed)
 }
 
 // kindOver returns the likeliest kind over a transport.
 func (s *Situation) kindOver(t carrier.Transport) carrier.Kind {
-	return cheapest(func(kind carrier.Kind) float64 {
+	return s.cheapest(func(kind carrier.Kind) float64 {
 		if kind.Transport() != t {
 			return math.Inf(1)
 		}

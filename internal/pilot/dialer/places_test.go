@@ -111,7 +111,7 @@ func TestTheLastCallDoesNotWaitForADialToTheSameAddress(t *testing.T) {
 func TestALastDialKeepsToItsSlotBehindACDN(t *testing.T) {
 	for _, slot := range sharedCalls[carrier.UDP] {
 		s := newSituation(1, ways.Advice{})
-		s.Directory.Relays()[0].TLSOnly = true
+		s.Directory.Relays()[0].Endpoints = fleet.UsualEndpoints(true)
 		s.Routes = map[netip.Addr][]dial.Route{relay(0).Addr(): {{}, {Device: "second"}}}
 		s.Deadline, s.History.count = 5*time.Minute, quickDials
 		s.Now = s.Deadline - slot.before
@@ -127,7 +127,7 @@ func TestALastDialKeepsToItsSlotBehindACDN(t *testing.T) {
 func TestACDNDoesNotTakeTheWholeLastCall(t *testing.T) {
 	s := newSituation(1, ways.Advice{}, ways.Advice{})
 	relays := s.Directory.Relays()
-	relays[0].TLSOnly = true
+	relays[0].Endpoints = fleet.UsualEndpoints(true)
 	used := &pool.Carrier{Dial: pool.Dial{Relay: relays[1]}, State: pool.Failed}
 	s.History.Judged(0, s.Pool, used, dial.Proven)
 	s.Deadline, s.Now = 5*time.Minute, 5*time.Minute-4*time.Second
@@ -135,7 +135,7 @@ func TestACDNDoesNotTakeTheWholeLastCall(t *testing.T) {
 	for _, s.Pool.Carriers = range [][]*pool.Carrier{nil, {used}} {
 		for _, kind := range []carrier.Kind{carrier.QUIC, carrier.TLS} {
 			w := want{Plan: Plan{Mode: Outage, Dial: pool.Dial{Kind: kind}}, urgent: true, blocked: true, lastCall: true}
-			if s.choose(&w); w.Dial.Relay.TLSOnly || w.Dial.Kind != kind {
+			if s.choose(&w); w.Dial.Relay.Proxied() || w.Dial.Kind != kind {
 				t.Errorf("with %d carriers, the slot for %v goes to %v by %v", len(s.Pool.Carriers), kind, w.Dial.Relay.Addr, w.Dial.Kind)
 			}
 		}
@@ -146,7 +146,7 @@ func TestEachUplinkHasALastTryOfEachSortOfRelay(t *testing.T) {
 	testkit.KnownIssue(t, `the tries over TCP are`, "with two uplinks, a session can expire if both UDP and a CDN are blocked during its outage")
 	for _, kind := range []carrier.Kind{carrier.QUIC, carrier.TLS} {
 		s := newSituation(1, ways.Advice{}, ways.Advice{})
-		s.Directory.Relays()[0].TLSOnly = true
+		s.Directory.Relays()[0].Endpoints = fleet.UsualEndpoints(true)
 		s.Routes = map[netip.Addr][]dial.Route{relay(0).Addr(): {{}, {Device: "second"}}}
 		s.History.call, s.History.last = forecast{likeliest: kind.Transport(), mixed: s.mixed()}, s.Now
 		s.Deadline = s.Now + dial.Window + 10*time.Second

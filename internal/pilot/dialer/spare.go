@@ -154,7 +154,7 @@ func (s *Situation) spent(c *pool.Carrier) bool {
 		return c.Answered && s.Now > c.Dialled+longDial && !c.Kind.Ordered()
 	case c.Expected == advice.Freezes && !c.Validated && !s.History.allFreeze:
 		return true
-	case c.Kind.Ordered() && !c.Relay.TLSOnly && s.trustedUnordered() && !s.isFallback(c):
+	case c.Kind.Ordered() && !c.Relay.Proxied() && s.trustedUnordered() && !s.isFallback(c):
 		return true
 	}
 	return !s.Directory.Listed(c.Relay.Addr)

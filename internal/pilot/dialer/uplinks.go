@@ -119,7 +119,7 @@ func (s *Situation) otherUplink() (w want, needed bool) {
 		kind = s.kindOver(carrier.TCP) // its pings are trying UDP all the time
 	}
 	if past.fruitless%4 == 3 {
-		kind = (kind + 1) % carrier.NumKinds
+		kind = s.kindAfter(kind)
 	}
 	w = s.in(Degraded, kind)
 	w.uplink, w.Leisurely, w.Dial.Patience = slices.Index(s.Uplinks, id), !s.Pool.InUse, longDial

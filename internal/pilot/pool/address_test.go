@@ -21,7 +21,7 @@ func TestTLSCarriersThatANewAddressEndedCountAgainstLaterDials(t *testing.T) {
 		p := emptyPool(now)
 		connect := func(source netip.AddrPort) {
 			now += 2 * time.Second
-			c := p.Add(now, Dial{Kind: carrier.TLS, Relay: fleet.Relay{TLSOnly: true}})
+			c := p.Add(now, Dial{Kind: carrier.TLS, Relay: fleet.Relay{Endpoints: fleet.UsualEndpoints(true)}})
 			p.Up(now, c)
 			p.seen(now, c, source, now)
 		}

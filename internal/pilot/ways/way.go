@@ -27,12 +27,9 @@ type Way struct {
 // To yields the ways to a relay, the preferred first.
 func To(r *fleet.Relay) iter.Seq[Way] {
 	return func(yield func(Way) bool) {
-		for kind := range carrier.Kinds() {
-			if r.TLSOnly && kind.Transport() != carrier.TCP {
-				continue
-			}
-			for hello := range kind.Hellos(r.Fingerprint) {
-				if !yield(Way{Addr: r.Addr, Kind: kind, Name: r.ServerName, Hello: hello, Host: r.CDNHost}) {
+		for e := range r.Offered() {
+			for hello := range e.Kind.Hellos(r.Fingerprint) {
+				if !yield(Way{Addr: e.Addr, Kind: e.Kind, Name: r.ServerName, Hello: hello, Host: r.CDNHost}) {
 					return
 				}
 			}

@@ -1,0 +1,52 @@
+package carrier_test
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"larchway.example/larchway/internal/base/testkit"
+)
+
+// trialKinds are edits that add an unordered kind and an ordered one to kind.go. Each text goes before its key.
+var trialKinds = map[string]string{
+	"\n\t// NumKinds is": "\tthird\n\tfourth\n",
+	"\tTLS: {\n": `
+	third: {name: "third", transport: UDP, handshake: 2000, leanHandshake: 2000, roundTrips: 2, firstRepeat: time.Second},
+	fourth: {name: "fourth", transport: TCP, ordered: true, handshake: 6200, leanHandshake: 2100, roundTrips: 3, firstRepeat: time.Second},
+`,
+}
+
+// TestANewKindIsOneRow compiles the simulator with two more kinds and no other change, and has a client get through by each.
+func TestANewKindIsOneRow(t *testing.T) {
+	testkit.Slow(t)
+	source := string(testkit.Must(os.ReadFile("kind.go")))
+	for before, text := range trialKinds {
+		if strings.Count(source, before) != 1 {
+			t.Fatalf("kind.go no longer has one %q", before)
+		}
+		source = strings.Replace(source, before, text+before, 1)
+	}
+	edited, overlay := filepath.Join(t.TempDir(), "kind.go"), filepath.Join(t.TempDir(), "overlay.json")
+	replace := map[string]map[string]string{"Replace": {testkit.Must(filepath.Abs("kind.go")): edited}}
+	for path, text := range map[string][]byte{edited: []byte(source), overlay: testkit.Must(json.Marshal(replace))} {
+		if err := os.WriteFile(path, text, 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+
+	const story = "TestAClientGetsThroughByAnyKindThatAloneIsLeft"
+	run := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-v", "-overlay", overlay, "-run", story+"|ID|WholeRow", ".", "../pilot")
+	out, err := run.CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	for _, kind := range []string{"third", "fourth"} {
+		if !strings.Contains(string(out), "--- PASS: "+story+"/"+kind) {
+			t.Errorf("no client got through by the %s kind:\n%s", kind, out)
+		}
+	}
+}
