@@ -20,7 +20,7 @@ func TestEachNetworkIsLearnedApartAndAtOnce(t *testing.T) {
 
 	c.stall(there, 1, Froze)
 	c.pass(ReviewEvery)
-	if got := c.verdicts(there); got != (Verdicts{Freezes, Freezes}) {
+	if got := c.verdicts(there); got[carrier.QUIC] != Freezes || got[carrier.TLS] != Freezes {
 		t.Errorf("got %v, want both kinds to freeze", got)
 	}
 	c.pass(2 * time.Hour)

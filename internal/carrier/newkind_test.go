@@ -38,14 +38,19 @@ func TestANewKindIsOneRow(t *testing.T) {
 		}
 	}
 
-	const story = "TestAClientGetsThroughByAnyKindThatAloneIsLeft"
-	run := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-v", "-overlay", overlay, "-run", story+"|ID|WholeRow", ".", "../pilot")
-	out, err := run.CombinedOutput()
-	if err != nil {
-		t.Fatalf("%v\n%s", err, out)
+	goTest := func(args ...string) string {
+		args = append([]string{"test", "-vet=off", "-overlay", overlay}, args...)
+		out, err := exec.CommandContext(t.Context(), "go", args...).CombinedOutput()
+		if err != nil {
+			t.Fatalf("%v\n%s", err, out)
+		}
+		return string(out)
 	}
+	goTest("../advice", "../fleet", "../pilot/dialer")
+	const story = "TestAClientGetsThroughByAnyKindThatAloneIsLeft"
+	out := goTest("-v", "-run", story+"|TestAnID|TestEveryID|TestTheIDs|WholeRow", ".", "../pilot")
 	for _, kind := range []string{"third", "fourth"} {
-		if !strings.Contains(string(out), "--- PASS: "+story+"/"+kind) {
+		if !strings.Contains(out, "--- PASS: "+story+"/"+kind) {
 			t.Errorf("no client got through by the %s kind:\n%s", kind, out)
 		}
 	}
