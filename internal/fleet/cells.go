@@ -118,7 +118,7 @@ func (k PublicKey) VerifyCellAddress(r Relay, leave []byte) error {
 	if len(r.ServerName) > longest {
 		return fmt.Errorf("a server name of over %d characters", longest)
 	}
-	if len(r.ServerName)+len(r.Endpoints.encoded) > longest {
+	if len(r.ServerName)+r.Endpoints.size() > longest {
 		return errors.New("too many endpoints for a cell's address")
 	}
 	return r.validate()

@@ -3,6 +3,7 @@ package fleet
 import (
 	"encoding/base64"
 	"iter"
+	"math"
 	"net/netip"
 	"slices"
 
@@ -54,6 +55,14 @@ func UsualEndpoints(behindProxy bool) Endpoints {
 
 func (l Endpoints) usual() bool { return l == Endpoints{} || l == proxiedEndpoints }
 
+// size returns how many bytes the list adds to a relay's entry.
+func (l Endpoints) size() int {
+	if l.usual() {
+		return 0
+	}
+	return 1 + len(l.encoded)
+}
+
 // endpointsOf gives equal lists equal values.
 func endpointsOf(encoded string) Endpoints {
 	if encoded == directEncoding {
@@ -102,7 +111,7 @@ func (l *Endpoints) decode(encoded string) bool {
 		}
 	}
 	*l = endpointsOf(encoded)
-	return encoded != ""
+	return encoded != "" && len(encoded) <= math.MaxUint8
 }
 
 // MarshalText writes the list in base64.

@@ -60,7 +60,7 @@ func (r *Relay) checkEndpoints() error {
 	if r.Endpoints.usual() {
 		return nil
 	}
-	if len(r.ServerName)+len(r.CDNHost)+len(r.Endpoints.encoded) >= maxServerName-1 {
+	if len(r.ServerName)+len(r.CDNHost)+r.Endpoints.size() >= maxServerName {
 		return errors.New("the relay's endpoints and names are too long together")
 	}
 	for e := range r.listed() {
