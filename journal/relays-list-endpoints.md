@@ -23,6 +23,7 @@ The client reads a relay's address in about 70 places, for routes, evidence and 
 gives it an entry for each address, and none of those places changed. `TLSOnly` had meant two things, that quic is absent and that a proxy hides the client's address. The second is now a mark on the endpoint.
 
 A link with any other list has format 4, so that an older client asks for a newer release and does not call the link damaged. Entries that were stored as JSON are converted in `fleet/migrate.go`.
+The first draft forgot that the accounts service stores entries with gob, which refuses a type with no exported field. Its restart tests caught that.
 
 ## Carriers' ids
 
@@ -51,6 +52,6 @@ Quic and tls always are, even if all relays are behind a CDN, since the hand-tim
 
 - No command sets a list, and a relay listens only at its own address. `carrier/endpoint` and `carrier/outgoing` need the kind's server and dialer.
 - A kind's row has no packet size, patience, polling or rank as a last resort. The last dials are still timed by hand, for UDP and TCP.
-- Advice is keyed by a relay's own address, so an endpoint elsewhere gets none. Its byte has room for three kinds, and the verdict on a fourth arrives as unknown.
+- Advice is keyed by a relay's own address, so an endpoint elsewhere gets none. Its byte has room for three kinds, and a fourth is not rated.
 - Released clients and exits cannot read a record that has a list. They must be upgraded before a relay is given one.
 - The simulator's relays number carriers with no regard to kind, and the lab's checker knows the transports of only quic and tls.

@@ -66,7 +66,7 @@ func allBlocked() (v Verdicts) {
 // verdictAt has the place of each kind's two bits in a byte. The third is free.
 var verdictAt = [...]int{0, 2, 5}
 
-// ratedKinds is how many kinds have a place there. The verdict on any other arrives as Unknown.
+// ratedKinds is how many kinds have a place there. The verdict on any other is always Unknown.
 const ratedKinds = min(carrier.NumKinds, len(verdictAt))
 
 func (v Verdicts) pack() (b byte) {

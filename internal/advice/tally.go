@@ -97,6 +97,7 @@ func (e *evidence) review(now time.Duration) (kinds Verdicts, lost int, singledO
 			kinds[kind] = cmp.Or(v, kinds[i])
 		}
 	}
+	clear(kinds[ratedKinds:]) // no bulletin could carry them
 	return kinds, lost, singledOut
 }
 

@@ -40,7 +40,9 @@ func TestANewKindIsOneRow(t *testing.T) {
 
 	goTest := func(args ...string) string {
 		args = append([]string{"test", "-vet=off", "-overlay", overlay}, args...)
-		out, err := exec.CommandContext(t.Context(), "go", args...).CombinedOutput()
+		cmd := exec.CommandContext(t.Context(), "go", args...)
+		cmd.Env = append(os.Environ(), "LARCHWAY_SLOW=", "LARCHWAY_LONG=")
+		out, err := cmd.CombinedOutput()
 		if err != nil {
 			t.Fatalf("%v\n%s", err, out)
 		}

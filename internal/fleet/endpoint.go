@@ -114,6 +114,17 @@ func (l *Endpoints) decode(encoded string) bool {
 	return encoded != "" && len(encoded) <= math.MaxUint8
 }
 
+// MarshalBinary returns the list as it travels.
+func (l Endpoints) MarshalBinary() ([]byte, error) { return []byte(l.encoding()), nil }
+
+// UnmarshalBinary undoes MarshalBinary.
+func (l *Endpoints) UnmarshalBinary(p []byte) error {
+	if !l.decode(string(p)) {
+		return errMalformed
+	}
+	return nil
+}
+
 // MarshalText writes the list in base64.
 func (l Endpoints) MarshalText() ([]byte, error) {
 	return base64.StdEncoding.AppendEncode(nil, []byte(l.encoding())), nil
@@ -121,11 +132,11 @@ func (l Endpoints) MarshalText() ([]byte, error) {
 
 // UnmarshalText undoes MarshalText.
 func (l *Endpoints) UnmarshalText(text []byte) error {
-	encoded, err := base64.StdEncoding.DecodeString(string(text))
-	if err != nil || !l.decode(string(encoded)) {
+	p, err := base64.StdEncoding.DecodeString(string(text))
+	if err != nil {
 		return errMalformed
 	}
-	return nil
+	return l.UnmarshalBinary(p)
 }
 
 func (l Endpoints) encoding() string {

@@ -1,6 +1,8 @@
 package fleet
 
 import (
+	"bytes"
+	"encoding/gob"
 	"encoding/json"
 	"net/netip"
 	"reflect"
@@ -18,6 +20,14 @@ var secondAddr = netip.MustParseAddrPort("[2001:db8::2]:8443")
 var laterEndpoints = Endpoints{"\xc8\x05\x80zone" +
 	encodeEndpoints(Endpoint{Kind: carrier.TLS, Addr: secondAddr, Proxied: true}, Endpoint{Kind: carrier.QUIC})}
 
+// throughGob stores an entry and reads it back, as the accounts service does.
+func throughGob(t *testing.T, entry any) (r Relay) {
+	var b bytes.Buffer
+	testkit.Check(t, gob.NewEncoder(&b).Encode(entry))
+	testkit.Check(t, gob.NewDecoder(&b).Decode(&r))
+	return r
+}
+
 func TestReadersSkipUnknownKindsAndKeepThem(t *testing.T) {
 	inv := sampleInvite()
 	want := &inv.Relays[0]
@@ -32,6 +42,7 @@ func TestReadersSkipUnknownKindsAndKeepThem(t *testing.T) {
 		"record": *testkit.Must(network.VerifyRecord(signed)).Relay,
 		"link":   testkit.Must(ParseInvite(inv.String())).Relays[0],
 		"state":  stored,
+		"gob":    throughGob(t, want),
 	} {
 		if got != *want {
 			t.Errorf("from a %s: %+v, want %+v", form, got, *want)
@@ -125,5 +136,14 @@ func TestEntriesThatWereStoredWithoutEndpointsGetThem(t *testing.T) {
 	}
 	if !reflect.DeepEqual(got, want) {
 		t.Errorf("read %+v, want %+v", got, want)
+	}
+	// The service stores only cells' entries, which were never TLSOnly.
+	cell := struct {
+		ID      NodeID
+		Addr    netip.AddrPort
+		TLSOnly bool
+	}{ID: 4, Addr: want[1].Addr}
+	if got := throughGob(t, cell); got != want[1].Relay {
+		t.Errorf("from gob: %+v", got)
 	}
 }
