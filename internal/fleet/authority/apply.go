@@ -20,7 +20,7 @@ type Change struct {
 }
 
 // Apply makes a change, unless the account has it under the key already. It is stored under that key, so it
-// counts once even if writers that do not know of each other make it. A key is remembered for a day at least.
+// counts once even if writers that do not know of each other make it. The service's keys are remembered for a day at least, and commands' for good.
 func (a *Registrar) Apply(u User, change Change, key string) (made bool, err error) {
 	err = a.update(func(tx *logdb.Tx) error {
 		row := tx.Row(entry.Accounts, uint64(u.ID))
@@ -30,7 +30,7 @@ func (a *Registrar) Apply(u User, change Change, key string) (made bool, err err
 			if found && past.Check != next.Check {
 				return fmt.Errorf("the account %q has had another change with this key", u.Name)
 			}
-			if found {
+			if found || row.HasStub(next) {
 				return nil
 			}
 		}

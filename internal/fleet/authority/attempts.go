@@ -99,7 +99,7 @@ func (a *Authority) ExtendOnce(at *Attempts, period string, users []User) (exten
 			if isRepeat && a.reaffirm(u, change, key, made) {
 				continue
 			}
-			if err := a.add(a.batch, u, change, key); err != nil {
+			if err := a.add(a.batch, u, change, a.unfolded(u, key)); err != nil {
 				return err
 			}
 			extended++
@@ -112,19 +112,31 @@ func (a *Authority) ExtendOnce(at *Attempts, period string, users []User) (exten
 	return extended, err
 }
 
+// unfolded returns key, or the first of its successors under which an account has no folded extension. Another under that key would not count.
+func (a *Authority) unfolded(u User, key string) string {
+	row := a.batch.Row(entry.Accounts, uint64(u.ID))
+	for row.HasStub(a.addition(entry.Expires, Change{}, key)) {
+		key += "+"
+	}
+	return key
+}
+
 // reaffirm reports whether an extension that was made by some stamp still counts. The folder may have
 // missed a setting of the expiry since, so it stamps the extension anew, which puts it after that too.
 func (a *Authority) reaffirm(u User, change Change, key string, made uint64) bool {
 	row := a.batch.Row(entry.Accounts, uint64(u.ID))
-	past, found := row.Addition(a.addition(entry.Expires, change, key))
+	present := a.unfolded(u, key)
+	past, found := row.Addition(a.addition(entry.Expires, change, present))
+	if !found && present != key {
+		return row.SetAt(entry.Expires) <= made
+	}
 	if !found {
 		return !row.Overruled(made)
 	}
 	if past.Stamp < row.SetAt(entry.Expires) {
 		return false
 	}
-	recent := time.Since(time.Unix(int64(past.At), 0)) < attemptLife // an older one may have been folded elsewhere, and would count again
-	if recent && row.Counts(past) {
+	if row.Counts(past) {
 		a.writeAddition(a.batch, u, past, uint64(max(u.Expires.Unix(), 0)))
 	}
 	return true

@@ -1,12 +1,12 @@
 package authority
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -21,10 +21,11 @@ import (
 
 var histories = flag.Int("histories", 100, "how many random histories of failed and repeated changes to run")
 
-// A market is an operator's folder, two instances of the service with a database each, and the exits.
+// A market is two copies of an operator's folder, two instances of the service with a database each, and the exits.
 type market struct {
 	*testing.T
 	folder *Authority
+	laptop *Authority // the second copy, which only extends
 	shops  [2]*Authority
 	exits  *ledger.Ledger
 }
@@ -32,11 +33,9 @@ type market struct {
 func newMarket(t *testing.T) *market {
 	m := &market{T: t, folder: newNetwork(t, 1)}
 	m.exits = atAnExit(m.folder)
+	m.laptop = copyOf(t, m.folder)
 	for i := range m.shops {
-		dir := filepath.Join(t.TempDir(), "shop")
-		testkit.Check(t, os.CopyFS(dir, os.DirFS(m.folder.dir)))
-		m.shops[i] = testkit.Must(Open(dir))
-		t.Cleanup(func() { m.shops[i].Close() })
+		m.shops[i] = copyOf(t, m.folder)
 	}
 	for _, a := range m.writers() {
 		a.db.KeepOpen()
@@ -45,7 +44,9 @@ func newMarket(t *testing.T) *market {
 	return m
 }
 
-func (m *market) writers() []*Authority { return []*Authority{m.folder, m.shops[0], m.shops[1]} }
+func (m *market) writers() []*Authority {
+	return []*Authority{m.folder, m.shops[0], m.shops[1], m.laptop}
+}
 
 func (m *market) ask(a *Authority) {
 	testkit.Check(m, a.update(func(tx *logdb.Tx) error {
@@ -95,14 +96,20 @@ var (
 	}
 )
 
-// A payment is repeated until it succeeds. The nth of a history is for 4ⁿ seconds, so the expiry shows how often each has counted.
+// unit is the least payment's seconds, which is more than can pass between its tries.
+const unit = 16
+
+// A payment is repeated until it succeeds. The nth of a history is for 4ⁿ units, so the expiry shows
+// how often each has counted. One at the shop tops the quota up by as many bytes.
 type payment struct {
 	seconds uint64
 	byShop  bool
+	copy    int    // of the folder, if it has no key
 	key     string // empty for a command that is given none
 	paid    bool
 
 	least, most uint64 // how often it may count
+	first, last int64  // the times from which it may count, if the account has lapsed
 }
 
 // A history is that of one account.
@@ -111,6 +118,8 @@ type history struct {
 	random   *rand.Rand
 	user     User
 	expiry   time.Time // as it was last set
+	quota    uint32    // likewise, in megabytes
+	lapses   bool      // each expiry that is set is only seconds away
 	payments []*payment
 	story    []string
 
@@ -123,19 +132,23 @@ func (h *history) note(format string, args ...any) {
 
 func (h *history) try(p *payment, f fate) {
 	h.note("%+v %s", *p, f.name)
-	writer := h.folder
+	p.last = time.Now().Unix()
+	if p.key != "" {
+		p.copy = h.random.IntN(2)
+	}
+	writer := []*Authority{h.folder, h.laptop}[p.copy]
 	if p.byShop {
 		writer = h.shops[h.random.IntN(len(h.shops))]
 	}
 	if f.asks {
 		h.ask(writer)
 	}
-	h.folder.Level = f.asks && !h.folder.Untold()
+	writer.Level = f.asks && !writer.Untold()
 	var at Attempts
 	switch period := fmt.Sprint(p.seconds, "s"); {
 	case p.byShop:
 		h.serve(writer, func(r *Registrar) error {
-			_, err := r.Apply(h.user, Change{Seconds: p.seconds}, p.key)
+			_, err := r.Apply(h.user, Change{Seconds: p.seconds, Bytes: p.seconds}, p.key)
 			return err
 		})
 	case p.key == "":
@@ -163,7 +176,8 @@ func (h *history) try(p *payment, f fate) {
 }
 
 func (h *history) pay() {
-	p := &payment{seconds: 1 << (2 * len(h.payments)), byShop: h.random.IntN(2) == 0, least: 1}
+	p := &payment{seconds: unit << (2 * len(h.payments)), byShop: h.random.IntN(2) == 0, least: 1}
+	p.copy, p.first = h.random.IntN(2), time.Now().Unix()
 	if p.byShop || h.random.IntN(3) == 0 {
 		p.key = fmt.Sprint("payment ", len(h.payments))
 	}
@@ -188,7 +202,15 @@ func (h *history) repeatAll() {
 	}
 }
 
-// set gives the account a new expiry, of which the exits may hear only later.
+func (h *history) drawTerms() {
+	h.expiry = time.Unix(3e9+h.random.Int64N(1e9), 0)
+	if h.lapses {
+		h.expiry = time.Unix(time.Now().Unix()+1+h.random.Int64N(6), 0)
+	}
+	h.quota = 1 + h.random.Uint32N(1000)
+}
+
+// set gives the account a new expiry and quota, of which the exits may hear only later.
 func (h *history) set() {
 	writer, f := h.random.IntN(3), fates[h.random.IntN(len(fates))]
 	h.note("writer %d sets the expiry, and %s", writer, f.name)
@@ -197,8 +219,8 @@ func (h *history) set() {
 	if f.asks {
 		h.ask(a)
 	}
-	h.expiry = time.Unix(3e9+h.random.Int64N(1e9), 0)
-	testkit.Check(h, a.Amend([]User{h.user}, func(terms *fleet.Account) { terms.Expires = h.expiry }))
+	h.drawTerms()
+	testkit.Check(h, a.Amend([]User{h.user}, func(terms *fleet.Account) { terms.Expires, terms.QuotaMB = h.expiry, h.quota }))
 	if f.tells {
 		h.tell(a)
 	}
@@ -207,12 +229,13 @@ func (h *history) set() {
 	}
 }
 
-// rest lets weeks pass, so that later changes fold the earlier. The folder may keep extensions to itself meanwhile.
+// rest lets weeks pass, so that later changes fold the earlier. Each copy of the folder may keep extensions to itself meanwhile.
 func (h *history) rest() {
 	h.repeatAll()
 	h.note("weeks pass")
 	for _, a := range h.writers() {
-		if a != h.folder || h.folderHasSet || h.random.IntN(2) == 0 {
+		mayKeep := a == h.laptop || a == h.folder && !h.folderHasSet
+		if !mayKeep || h.random.IntN(2) == 0 {
 			h.sync(a)
 		}
 	}
@@ -221,6 +244,11 @@ func (h *history) rest() {
 	}
 	h.folderHasSet = false
 	time.Sleep(40 * 24 * time.Hour)
+	for _, p := range h.payments {
+		if !p.byShop && (h.folder.Untold() || h.laptop.Untold()) { // it counts from when the exits hear of it, at the latest
+			p.last = time.Now().Unix()
+		}
+	}
 }
 
 func (h *history) expiryAt(a *Authority) time.Time { return testkit.Must(a.User(h.user.ID)).Expires }
@@ -240,21 +268,66 @@ func (h *history) check() {
 			h.Error("a writer and the exits keep different entries")
 		}
 	}
-	rest := uint64(got.Unix() - h.expiry.Unix())
+	h.checkQuota()
+	if h.lapses {
+		h.checkLapsed(got.Unix())
+		return
+	}
+	h.checkTimes(uint64(got.Unix()-h.expiry.Unix()), func(*payment) bool { return true })
+}
+
+func (h *history) checkQuota() {
+	u := testkit.Must(h.folder.User(h.user.ID))
+	if got := h.exits.Terms(h.user.Account).QuotaMB; got != u.QuotaMB {
+		h.Errorf("a writer has a quota of %d MB, and the exits %d", u.QuotaMB, got)
+	}
+	h.checkTimes(cmp.Or(u.ToppedUp, u.Quota())-uint64(h.quota)*1e6, func(p *payment) bool { return p.byShop })
+}
+
+// checkLapsed compares an expiry with what the payments give in turn, each at its first try and at its last.
+func (h *history) checkLapsed(got int64) {
+	after := func(of func(*payment) (at int64, times uint64)) int64 {
+		expiry := h.expiry.Unix()
+		for _, p := range slices.SortedFunc(slices.Values(h.payments), func(p, q *payment) int {
+			atP, _ := of(p)
+			atQ, _ := of(q)
+			return cmp.Compare(atP, atQ)
+		}) {
+			if at, times := of(p); times > 0 {
+				expiry = max(expiry, at) + int64(p.seconds)
+			}
+		}
+		return expiry
+	}
+	least := after(func(p *payment) (int64, uint64) { return p.first, p.least })
+	most := after(func(p *payment) (int64, uint64) { return p.last, p.most })
+	if got < least || got > most {
+		h.Errorf("the expiry is %d, want %d to %d", got, least, most)
+	}
+}
+
+// checkTimes takes what has been added to a term since it was set, and which payments add to that term.
+func (h *history) checkTimes(added uint64, adds func(*payment) bool) {
+	rest := added / unit
 	for _, p := range h.payments {
-		if times := rest % 4; times < p.least || times > p.most {
+		least, most := p.least, p.most
+		if !adds(p) {
+			least, most = 0, 0
+		}
+		if times := rest % 4; times < least || times > most {
 			h.Errorf("%+v has counted %d times", *p, times)
 		}
 		rest /= 4
 	}
-	if rest != 0 {
-		h.Errorf("the expiry is %s, which does not rest on the last setting, %s", got, h.expiry)
+	if rest != 0 || added%unit != 0 {
+		h.Errorf("%d has been added, which does not rest on the last setting", int64(added))
 	}
 }
 
 func (m *market) runHistory(seed int) {
-	h := &history{market: m, random: rand.New(rand.NewPCG(uint64(seed), 0)), expiry: time.Unix(3e9, 0)}
-	h.user = testkit.Must(m.folder.Enrol(fmt.Sprint("user", seed), fleet.Account{Expires: h.expiry}))
+	h := &history{market: m, random: rand.New(rand.NewPCG(uint64(seed), 0)), lapses: seed%3 == 0}
+	h.drawTerms()
+	h.user = testkit.Must(m.folder.Enrol(fmt.Sprint("user", seed), fleet.Account{Expires: h.expiry, QuotaMB: h.quota}))
 	for _, a := range m.writers() {
 		m.sync(a)
 	}
@@ -269,7 +342,8 @@ func (m *market) runHistory(seed int) {
 	}
 	time.Sleep(time.Second)
 	h.repeatAll()
-	if h.check(); m.Failed() {
+	h.check()
+	if m.Failed() {
 		m.Fatalf("seed %d:\n%s", seed, strings.Join(h.story, "\n"))
 	}
 }
@@ -287,26 +361,4 @@ func TestEveryPaymentCountsOnceInRandomHistories(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestAnExtensionThatAnotherCopyKeptToItselfForAMonthCounts(t *testing.T) {
-	testkit.KnownIssue(t, `^only the late extension is missing$`, "an extension is lost if it stays in one copy of the folder for a month, while another copy extends the account twice")
-	synctest.Test(t, func(t *testing.T) {
-		first := newNetwork(t, 1)
-		ada := testkit.Must(first.Enrol("ada", fleet.Account{Expires: time.Unix(3e9, 0)}))
-		second := copyOf(t, first)
-		first.Level = true
-		testkit.Must(second.Apply(ada, Change{Seconds: 1}, "late"))
-		for _, seconds := range []uint64{10, 100} {
-			time.Sleep(31 * 24 * time.Hour)
-			testkit.Must(first.Apply(ada, Change{Seconds: seconds}, fmt.Sprint(seconds)))
-		}
-		switch added := atAnExit(first, second).Terms(ada.Account).Expires.Unix() - 3e9; added {
-		case 111:
-		case 110:
-			t.Error("only the late extension is missing")
-		default:
-			t.Errorf("extensions by 1, 10 and 100 s added %d", added)
-		}
-	})
 }

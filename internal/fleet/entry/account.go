@@ -29,10 +29,8 @@ const (
 	overruled
 	expiryCarry // see carry.go, and addition.go for the fields from firstAddition on
 	quotaCarry
-	expiryMarks // one for each Writer
-	_
-	quotaMarks
-	_
+	expiryMark
+	quotaMark
 
 	Name     = FirstSealed     // its stamp orders accounts by age
 	Details  = FirstSealed + 1 // what the accounts service keeps for its callers

@@ -85,12 +85,12 @@ func (s Cells) Counts(a Addition) bool {
 }
 
 // additions returns those to a term that its carry does not hold, by rising stamp.
-func (s Cells) additions(term Field, k carry) (list []Addition) {
+func (s Cells) additions(term Field) (list []Addition) {
 	for c := range s.All() {
 		if c.Field < firstAddition {
 			continue
 		}
-		if a := additionIn(c); a.Term == term && !k.holds(a) {
+		if a := additionIn(c); a.Term == term && !s.carries(a) {
 			list = append(list, a)
 		}
 	}
@@ -113,8 +113,7 @@ func (s Cells) limit(own Cell) uint64 {
 	if !s.isSum(own) {
 		return s.mended(own) * unitOf(own.Field)
 	}
-	k := s.startOf(own.Field)
-	return k.plus(s.additions(own.Field, k))
+	return s.startOf(own.Field).plus(s.additions(own.Field))
 }
 
 // unitOf returns what one stands for in a term's own cell.
@@ -150,9 +149,9 @@ func (s Cells) Add(a Addition, exact uint64, tidy bool) Cells {
 	}
 	after := s.Merge(changes)
 	k := after.startOf(a.Term)
-	list := after.additions(a.Term, k)
+	list := after.additions(a.Term)
 	if old := foldable(list, a); tidy && len(old) > 0 {
-		changes = changes.Merge(k.folding(old).cells())
+		changes = changes.Merge(k.folding(old, a))
 	}
 	return changes.Merge(NewCells(Cell{a.Term, a.Stamp, bigEndian(inUnits(a.Term, k.plus(list)))}))
 }

@@ -13,17 +13,16 @@ const (
 )
 
 // A carry is the value from which a term's additions start. Old additions are folded into it, and Merge then
-// drops their cells, so that a row does not grow with the years. Its cell has value, from and tallied, as uvarints.
+// drops their cells, so that they take little room. Its cell has value, from and tallied, as uvarints.
+//
+// Which additions it holds is said by empty cells, which no merge can take back. The service's reach the exits in order,
+// so a mark with the stamp of the last is enough. A copy of the folder can bring one at any time, so each of those leaves a stub.
 type carry struct {
 	term  Field
 	stamp uint64
 
 	value uint64 // in seconds or bytes
 	from  uint64 // the stamp of the setting on which value rests; additions before that are overruled
-	// folded has the stamp of each Writer's last addition that is in value. A folder can bring its own
-	// long after it made them, but brings them in order, so that none of them is below this unless it was seen.
-	// Each is stored as the stamp of an empty cell, so that no merge can lower it.
-	folded [2]uint64
 	// tallied has the seconds in each of the fourth release's tallies, as far as they are in value.
 	tallied [2]uint64
 }
@@ -35,36 +34,46 @@ func carryField(term Field) Field {
 	return expiryCarry
 }
 
-func markField(term Field, by Writer) Field {
+func markField(term Field) Field {
 	if term == Quota {
-		return quotaMarks + Field(by)
+		return quotaMark
 	}
-	return expiryMarks + Field(by)
+	return expiryMark
 }
 
-func (s Cells) mark(term Field, by Writer) uint64 {
-	c, _ := s.Get(markField(term, by))
-	return c.Stamp
+// firstStub is the lowest field of a stub. The bits below it are the first 40 of an addition's key, and whether that is for the quota.
+const firstStub Field = 1 << 41
+
+func (a Addition) stub() Field {
+	f := firstStub | Field(a.Key>>24<<1)
+	if a.Term == Quota {
+		f |= 1
+	}
+	return f
+}
+
+// HasStub reports whether a command's addition with the term and key of like has been folded.
+func (s Cells) HasStub(like Addition) bool { return like.By == Commands && s.Has(like.stub()) }
+
+// carries reports whether an addition is in its term's carry.
+func (s Cells) carries(a Addition) bool {
+	if a.By == Commands {
+		return s.HasStub(a)
+	}
+	mark, _ := s.Get(markField(a.Term))
+	return a.Stamp <= mark.Stamp
 }
 
 func (s Cells) carry(term Field) carry {
 	c, _ := s.Get(carryField(term))
-	k := carry{term: term, stamp: c.Stamp, folded: [2]uint64{s.mark(term, Commands), s.mark(term, Service)}}
+	k := carry{term: term, stamp: c.Stamp}
 	readUvarints(c.Value, &k.value, &k.from, &k.tallied[Commands], &k.tallied[Service])
 	return k
 }
 
 func (k carry) cells() Cells {
-	cells := []Cell{{carryField(k.term), k.stamp, uvarints(k.value, k.from, k.tallied[Commands], k.tallied[Service])}}
-	for by, mark := range k.folded {
-		if mark > 0 {
-			cells = append(cells, Cell{Field: markField(k.term, Writer(by)), Stamp: mark})
-		}
-	}
-	return NewCells(cells...)
+	return NewCells(Cell{carryField(k.term), k.stamp, uvarints(k.value, k.from, k.tallied[Commands], k.tallied[Service])})
 }
-
-func (k carry) holds(a Addition) bool { return a.Stamp <= k.folded[a.By] }
 
 // begun returns the carry for the first addition to a value that was written at a stamp.
 func (s Cells) begun(term Field, stamp, value uint64) carry {
@@ -83,7 +92,11 @@ func (s Cells) startOf(term Field) carry {
 	k := s.carry(term)
 	setAt, _, value := s.trace(settingOf(term))
 	if setAt > k.from {
-		k.value, k.from = number(value)*unitOf(term), setAt
+		set := number(value) * unitOf(term)
+		if setAt < k.stamp { // it came so late that additions after it have been folded, and it must not undo those
+			set = higher(set, k.value)
+		}
+		k.value, k.from = set, setAt
 	}
 	if term != Expires {
 		return k
@@ -96,6 +109,14 @@ func (s Cells) startOf(term Field) carry {
 		}
 	}
 	return k
+}
+
+// higher returns the higher of two limits. Zero stands for no limit.
+func higher(a, b uint64) uint64 {
+	if a == 0 || b == 0 {
+		return 0
+	}
+	return max(a, b)
 }
 
 // plus returns the value after some additions, which count in the order of their times.
@@ -125,23 +146,31 @@ func foldable(list []Addition, newest Addition) []Addition {
 	return list[:n]
 }
 
-func (k carry) folding(list []Addition) carry {
+// folding returns the cells that put some additions, in the order of their stamps, into the carry, beside a new one.
+func (k carry) folding(list []Addition, newest Addition) Cells {
 	k.value = k.plus(list)
-	k.stamp = max(k.stamp+1, k.from)
+	// Of two writers that fold at once, the one that knows of more prevails.
+	k.stamp = min(max(k.stamp, k.from, list[len(list)-1].Stamp)+uint64(len(list)), newest.Stamp)
+	cells := k.cells()
 	for _, a := range list {
-		k.folded[a.By] = a.Stamp
-		k.stamp = max(k.stamp, a.Stamp)
+		held := Cell{Field: markField(k.term), Stamp: a.Stamp}
+		if a.By == Commands {
+			held = Cell{Field: a.stub()}
+		}
+		cells = cells.Merge(NewCells(held))
 	}
-	return k
+	return cells
 }
 
-// hasFolded reports whether c is an addition that the row's carry holds.
+// hasFolded reports whether c is an addition that the row can do without. The latest always
+// stays, even if it repeats a folded one, since it shows that the term's own cell is only a sum.
 func (s Cells) hasFolded(c Cell) bool {
 	if c.Field < firstAddition {
 		return false
 	}
 	a := additionIn(c)
-	return a.Stamp <= s.mark(a.Term, a.By)
+	own, _ := s.Get(a.Term)
+	return a.Stamp < own.Stamp && s.carries(a)
 }
 
 // withoutFolded returns the cells but for those additions.
@@ -158,14 +187,13 @@ func (s Cells) withoutFolded() Cells {
 	return out
 }
 
-// Overruled reports whether the expiry has been set since a command extended it, at about
-// some stamp. It is for an extension that has no cell, since it was folded or the fourth release made it.
+// Overruled reports whether the expiry has been set since a command of the fourth release extended it, at about some stamp.
 func (s Cells) Overruled(made uint64) bool {
 	own, _ := s.Get(Expires)
 	_, tally, _ := s.tally(byCommands)
 	k := s.carry(Expires)
 	crossed := s.isSum(own) && k.tallied[Commands] < tally.added // so it is startOf that decides, and not mended
-	if crossed || k.folded[Commands] > 0 {
+	if crossed {
 		return s.SetAt(Expires) > made
 	}
 	return s.tallyUndone(made)
