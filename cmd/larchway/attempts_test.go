@@ -104,6 +104,19 @@ func TestTwoPaymentsThatBothFailCountAsTwo(t *testing.T) {
 	d.contains("in the end", d.run("user list"), "2090-03-02")
 }
 
+func TestNoPaymentThatFailsWithNoKeyIsDroppedUnsaid(t *testing.T) {
+	d := newDeskWithItsExitDown(t)
+	const extension = "user set --name ada --extend 30d"
+	d.refuses(extension, "no exit has been told")
+	d.refuses(extension, "has stored no second extension")
+	d.startExit("e1")
+	d.run("fleet sync")
+	d.contains("the sync", d.said, `"ada" by 30d was run 2 times with no key, and counts once`)
+	d.contains("after it", d.run("user list"), "2090-01-31")
+	d.run(extension)
+	d.contains("after the second payment", d.run("user list"), "2090-03-02")
+}
+
 func TestAKeyIsKnownToAFolderThatIsRestored(t *testing.T) {
 	d := newDeskWithItsExitDown(t)
 	d.startExit("e1")

@@ -70,6 +70,7 @@ log, and rebuilds it if it is damaged.`,
 		}
 		var at authority.Attempts
 		var unfinished int
+		var repeats []authority.Repeat
 		var last contact
 		note := func(_ *cobra.Command, c contact) error { last = c; return nil }
 		err := at.End(changeAndPublish(cmd, note, func(_ *cobra.Command, a *authority.Authority) error {
@@ -77,10 +78,14 @@ log, and rebuilds it if it is damaged.`,
 			if err == nil {
 				unfinished, err = a.TakeOverAll(&at, left)
 			}
+			if err == nil {
+				repeats, err = a.Repeats(&at)
+			}
 			return err
 		}))
 		if err == nil && unfinished > 0 {
 			fmt.Fprintf(cmd.ErrOrStderr(), "This has finished %d extension(s) or revocation(s) of keys that had failed. Do not repeat them.\n", unfinished)
+			reportRepeats(cmd, repeats)
 		}
 		return err
 	})

@@ -45,6 +45,32 @@ func (c accountCommand) changing(ask errand, change func(*authority.Authority, [
 type extension struct {
 	period, key string
 	attempts    authority.Attempts
+	isRepeat    bool // it has no key, and has found that an earlier command made it
+}
+
+// explaining has a repeat that fails say that it has stored no extension of its own, so that a second payment is not taken to be safe.
+func (e *extension) explaining(cmd *cobra.Command) *cobra.Command {
+	run := cmd.RunE
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		err := run(cmd, args)
+		if err != nil && e.isRepeat {
+			return fmt.Errorf("this run was taken for a repeat, and has stored no second extension; another payment needs a --key of its own. As for the first: %w", err)
+		}
+		return err
+	}
+	return cmd
+}
+
+// reportRepeats names the extensions that failed more than once, and that "fleet sync" has finished.
+func reportRepeats(cmd *cobra.Command, repeats []authority.Repeat) {
+	for _, r := range repeats {
+		whose := fmt.Sprintf("%q", r.Name)
+		if r.Accounts > 1 {
+			whose += fmt.Sprintf(" and %d more", r.Accounts-1)
+		}
+		fmt.Fprintf(cmd.ErrOrStderr(), "Warning: the extension of %s by %s was run %d times with no key, and counts once. "+
+			"If those runs were different payments, make each of the others now.\n", whose, r.Period, r.Runs)
+	}
 }
 
 // apply adds the period to each account's expiry, unless that has been done under the same key.
@@ -77,9 +103,10 @@ func (e *extension) apply(cmd *cobra.Command, a *authority.Authority, users []au
 
 func (e *extension) applyWithNoKey(cmd *cobra.Command, a *authority.Authority, users []authority.User) error {
 	extended, err := a.ExtendOnce(&e.attempts, e.period, users)
+	e.isRepeat = err == nil && extended < len(users)
 	const finishes = "An earlier command made this extension and did not finish. This one finishes it, and"
 	switch {
-	case err != nil || extended == len(users):
+	case !e.isRepeat:
 	case extended == 0:
 		fmt.Fprintln(cmd.ErrOrStderr(), finishes, "adds no more time. If this is another payment, run it again with a --key of its own.")
 	default:

@@ -91,7 +91,7 @@ A client whose account had run out comes back by itself within about a minute.`,
 		level = c.answered && c.quorum && !c.untold
 		return nil
 	}
-	return attempting(&e.attempts, c.changing(note, func(a *authority.Authority, users []authority.User) error {
+	return e.explaining(attempting(&e.attempts, c.changing(note, func(a *authority.Authority, users []authority.User) error {
 		if cmd.Flags().Changed("key") && (e.key == "" || !cmd.Flags().Changed("extend")) {
 			return errors.New("--key goes with --extend, and must not be empty")
 		}
@@ -107,7 +107,7 @@ A client whose account had run out comes back by itself within about a minute.`,
 			err = e.apply(cmd, a, users)
 		}
 		return err
-	}))
+	})))
 }
 
 // accountFlags adds the flags that name existing accounts, and returns what finds them.

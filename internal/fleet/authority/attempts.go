@@ -107,6 +107,9 @@ func (a *Authority) ExtendOnce(at *Attempts, period string, users []User) (exten
 		if extended > 0 {
 			a.noteAttempt(key, lastSet) // which a clock that is ahead may have stamped
 		}
+		if isRepeat {
+			a.noteRepeat(key, period, users)
+		}
 		return nil
 	})
 	return extended, err
