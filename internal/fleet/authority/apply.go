@@ -60,7 +60,7 @@ func (a *Registrar) writeAddition(tx *logdb.Tx, u User, addition entry.Addition,
 	row := tx.Row(entry.Accounts, uint64(u.ID))
 	a.noteUntold(tx, stampAfter(nil, 0))
 	addition.Stamp = stampAfter(row, addition.Term)
-	a.write(tx, entry.Accounts, []entry.Row{{Key: uint64(u.ID), Cells: row.Add(addition, present, a.inService || a.Level)}})
+	a.write(tx, entry.Accounts, []entry.Row{{Key: uint64(u.ID), Cells: row.Add(addition, present, a.Level)}})
 }
 
 func (a *Registrar) addition(term entry.Field, change Change, key string) entry.Addition {

@@ -148,6 +148,7 @@ func (h *history) try(p *payment, f fate) {
 	switch period := fmt.Sprint(p.seconds, "s"); {
 	case p.byShop:
 		h.serve(writer, func(r *Registrar) error {
+			r.Level = true // as if it had not yet noticed a cut
 			_, err := r.Apply(h.user, Change{Seconds: p.seconds, Bytes: p.seconds}, p.key)
 			return err
 		})

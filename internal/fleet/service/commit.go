@@ -142,6 +142,7 @@ func (s *Service) commit(ctx context.Context, st state, lease *lease, batch []*j
 		if err != nil {
 			return err
 		}
+		registrar.Level = reachesMost(st.exits)
 		shareCells(tx, registrar)
 		w := &Work{Registrar: registrar, Tx: tx}
 		revoked := map[string]bool{"": false} // read outside Gather, or each batch would send those rows to the exits

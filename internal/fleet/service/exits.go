@@ -97,6 +97,12 @@ func checkReach(exits []*exit) error {
 	return nil
 }
 
+// reachesMost reports whether more than half of the exits took their last call. If not, another database may be confirming changes unseen.
+func reachesMost(exits []*exit) bool {
+	failing, _ := faults(exits)
+	return 2*failing < len(exits)
+}
+
 // check finds out whether the exit can store. It may answer other calls with a full disk.
 func (e *exit) check(ctx context.Context) error {
 	if e.fault.Load() == nil && time.Since(e.checked) < checkEvery {

@@ -168,3 +168,20 @@ func TestTwoDatabasesLoseNoExtensionThoughTheirHalvesCannotMeet(t *testing.T) {
 		}
 	}
 }
+
+func TestAServiceThatReachesOnlyHalfOfTheExitsFoldsNoAddition(t *testing.T) {
+	testkit.Slow(t)
+	mayFold := func(s *Service) (level bool) {
+		testkit.Must(s.Do(t.Context(), func(w *Work) error {
+			level = w.Level
+			return nil
+		}))
+		return level
+	}
+	for _, s := range splitServices(t, false) {
+		if !reachesMost(s.state.exits) {
+			t.Error("it would not fold though no exit has failed it")
+		}
+		testkit.Eventually(t, "it to stop folding", func() bool { return !mayFold(s) })
+	}
+}
