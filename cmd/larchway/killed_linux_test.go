@@ -54,6 +54,8 @@ func TestACommandThatIsKilledAtAnyWriteCanBeRepeated(t *testing.T) {
 		{"node set --name r1 --addr 192.0.2.3:443", "", "node list", "192.0.2.3:443"},
 		{"user add --name ada", "already an account", "user list", "\nada\t"},
 		{"user set --name ada --quota 5GB", "", "user list", "\t5000\n"},
+		{"user set --name ada --expires 2090-01-01", "", "user list", "2090-01-01"},
+		{"user set --name ada --extend 30d --key payment", "", "user list", "2090-01-31"},
 		{"user revoke --name ada", "", "user list", "revoked"},
 		{"fleet deny --add example.com", "", "fleet deny --offline", "example.com"},
 		{"node drain --name e1", "", "node list", "draining"},

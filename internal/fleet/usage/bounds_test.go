@@ -1,6 +1,7 @@
 package usage
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -81,6 +82,47 @@ func TestAReadIsRightOrIsCalledABound(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// Here every exit runs during the reads, so only what the exits say themselves can make one a bound.
+func TestAReadIsRightOrIsCalledABoundAsExitsReturn(t *testing.T) {
+	type absence struct{ leave, comeBack func(*rig, *exit) }
+	crash := func(_ *rig, e *exit) { e.crash() }
+	absences := map[string]absence{
+		"paused":  {func(_ *rig, e *exit) { e.stop() }, func(_ *rig, e *exit) { e.run() }},
+		"cut off": {func(r *rig, e *exit) { r.setCut(e.self, true) }, func(r *rig, e *exit) { r.setCut(e.self, false) }},
+		"crashed": {crash, func(r *rig, e *exit) { r.start(e.self, e.dir) }},
+		"wiped":   {crash, func(r *rig, e *exit) { r.start(e.self, "") }},
+	}
+	for name, a := range absences {
+		for _, size := range []int{3, 5} {
+			t.Run(fmt.Sprint(name, " of ", size), func(t *testing.T) {
+				withFleet(t, size, func(r *rig) {
+					serving, away := r.exit(3), []*exit{r.exit(1), r.exit(2)}
+					count := func() {
+						for id := range fleet.AccountID(manyAccounts) {
+							serving.Count(1+id, 1000, 0)
+						}
+						time.Sleep(time.Minute)
+					}
+					count()
+					for _, e := range away {
+						a.leave(r, e)
+					}
+					count()
+					r.setCut(serving.self, true)
+					for _, e := range away {
+						a.comeBack(r, e)
+					}
+					r.watch(2000, "while the exit that has served is cut off")
+					r.setCut(serving.self, false)
+					if exact := r.watch(2000, "once all have met"); exact != manyAccounts {
+						r.Fatalf("in a sound fleet, %d reads of %d are exact", exact, manyAccounts)
+					}
+				})
+			})
+		}
 	}
 }
 

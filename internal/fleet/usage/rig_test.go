@@ -134,6 +134,9 @@ func (r *rig) open(id fleet.NodeID, dir string, shared bool) *exit {
 func (r *rig) start(id fleet.NodeID, dir string) *exit { return r.open(id, dir, false).run() }
 
 func (e *exit) run() *exit {
+	e.calls.Lock()
+	e.gone = false
+	e.calls.Unlock()
 	ctx, cancel := context.WithCancel(context.Background())
 	var done sync.WaitGroup
 	done.Go(func() { e.Run(ctx) })
