@@ -103,6 +103,9 @@ A client whose account had run out comes back by itself within about a minute.`,
 		for i := 0; i < len(users) && err == nil && cmd.Flags().Changed("expires"); i++ {
 			err = api.DropHold(&a.Registrar, users[i])
 		}
+		for i := 0; i < len(users) && err == nil && cmd.Flags().Changed("quota"); i++ {
+			err = api.DropLimit(&a.Registrar, users[i])
+		}
 		if err == nil && cmd.Flags().Changed("extend") {
 			err = e.apply(cmd, a, users)
 		}

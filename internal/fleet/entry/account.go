@@ -41,6 +41,8 @@ const (
 	ResetShares = FirstSealed + 33
 	// LiftedHold is the hold in Details that a command has ended. Only the service writes Details, so no command undoes a change there.
 	LiftedHold = FirstSealed + 34
+	// ReplacedLimit is likewise the quota in Details that a command has replaced.
+	ReplacedLimit = FirstSealed + 35
 )
 
 // TermFields are those that a token has too.

@@ -87,7 +87,22 @@ func detailsOf(r *authority.Registrar, u authority.User) (d details) {
 	if d.Hold.wasLifted(r, u) {
 		d.Hold = hold{}
 	}
+	if d.limitWasReplaced(r, u) {
+		d.Limit = 0
+	}
 	return d
+}
+
+// DropLimit follows a command that sets an account's quota, which may be the same in megabytes as one that was given here in bytes.
+func DropLimit(r *authority.Registrar, u authority.User) error {
+	if limit := detailsOf(r, u).Limit; limit > 0 {
+		return r.Attach(u.ID, entry.ReplacedLimit, fmt.Append(nil, limit))
+	}
+	return nil
+}
+
+func (d details) limitWasReplaced(r *authority.Registrar, u authority.User) bool {
+	return d.Limit > 0 && string(r.Attachment(u, entry.ReplacedLimit)) == fmt.Sprint(d.Limit)
 }
 
 func megabytes(bytes uint64) uint64 { return bytes/1e6 + min(bytes%1e6, 1) }
@@ -277,6 +292,11 @@ func (c *change) edited(d details) details {
 func (d details) store(r *authority.Registrar, u authority.User) error {
 	if d.Hold.wasLifted(r, u) { // and is now made again
 		if err := r.Attach(u.ID, entry.LiftedHold, nil); err != nil {
+			return err
+		}
+	}
+	if d.limitWasReplaced(r, u) { // and is now given again
+		if err := r.Attach(u.ID, entry.ReplacedLimit, nil); err != nil {
 			return err
 		}
 	}

@@ -185,3 +185,18 @@ func (r *rig) order(name string) (status int) {
 	})
 	return status
 }
+
+func TestACommandsQuotaReplacesOneThatRoundsToTheSameMegabytes(t *testing.T) {
+	testkit.Slow(t)
+	r := newRig(t)
+	r.serve(r.bed.Net)
+	r.ok("POST /api/user", shop.Fields{"username": "ada", "data_limit": 1_500_000})
+	r.operate("user set --name ada --quota 2MB")
+	if got := *r.ok("GET /api/user/ada", nil).DataLimit; got != 2_000_000 {
+		t.Errorf("after the command, the limit is %d", got)
+	}
+	r.ok("PUT /api/user/ada", shop.Fields{"data_limit": 1_500_000})
+	if got := *r.ok("GET /api/user/ada", nil).DataLimit; got != 1_500_000 {
+		t.Errorf("after the first limit was given again, it is %d", got)
+	}
+}
