@@ -27,8 +27,9 @@ A reader starts from the latest setting and applies the later additions in the o
 Such a repeat also stamps the addition anew, which puts it after a setting that the folder has not heard of. The API's other calls are settings, and keep their sealed notes of keys.
 
 Old additions are folded into a *carry*, and a merge drops the cells that the carry holds. Our first thought was one time below which everything is dropped. That would lose an extension that a folder had kept
-to itself for longer. The carry therefore names the last addition that it holds from each kind of writer, commands and the service. One folder's additions arrive in order, so a late one is above that mark.
-The marks were first inside the carry's value. A stale folder's new carry could then lower them, and holders kept different entries, though with the same expiry. They are now stamps of cells of their own, which no merge lowers.
+to itself for longer. The next was a mark for each kind of writer, with the stamp of its last folded addition, since one folder's additions arrive in order.
+The marks were first inside the carry's value. A stale folder's new carry could then lower them, and holders kept different entries, though with the same expiry. A mark is now the stamp of a cell of its own, which no merge lowers.
+Only the service still has one. A second copy of the folder could fall below the commands' mark, so each of their additions now [leaves a stub](a-check-of-additions.md).
 Only a writer that has just heard from the exits folds, since a stale one would drop what it had never seen.
 
 Each addition also writes the sum that its writer knew, which is what an exit of the fourth release obeys. That release's tallies are still read, and never written.
@@ -41,11 +42,9 @@ The API used to take a second `reset` or `revoke_sub` with no key within a minut
 or stays with its writer, and settings and pauses of 40 days come between. It runs 100 histories, or as many as `-histories` says. None of 10,000 ended wrong.
 Of 1,000, at least 20 end wrong if a repeat does not stamp its addition anew, and one if the carry has a single mark for both kinds of writer. Each of those has a test of its own too.
 
-A row with nothing but an expiry that is extended each month stays at 62 bytes. One that is extended every hour stays at 641.
+A row with nothing but an expiry that the service extends each month stays at 62 bytes. One that is extended every hour stays at 641.
 
 ## What remains
 
 - With no key, nothing tells a repeat from a second payment. Two runs that fail are one extension, and a run after a reported success is a new one. Each success still adds the period once.
-- The marks are by kind of writer, and not by copy. An extension is dropped if one copy of the folder keeps it to itself until a later one from another copy has been folded, which takes 30 days, or a day and 32 further
-  extensions of that account. The same holds for two databases whose halves of the exits stay apart for that long.
 - A program of the fourth release that writes beside one of this release can still cross it, as before. The changelog says to upgrade the commands and the service together.
