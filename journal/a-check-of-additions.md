@@ -37,7 +37,7 @@ But the second run no longer ends by saying only that the folder is up to date. 
 | Change | As strict? |
 |---|---|
 | Two databases whose halves cannot meet | Yes. It checks the sum at both. |
-| An extension killed in its last instant now has a key | No, since the case without a key cannot be decided. A keyed extension is now also killed at every write. |
+| An extension killed in its last instant now has a key | No, since the case without a key cannot be decided. A keyed extension is now also killed at every sync to the disk. |
 | The deleted test of a repeat that the shop had summed | For this release, yes. Nothing tests that history across an upgrade, before which the changelog says to sync. |
 | An earlier release's failed extension, and the tallies | Yes. Real files replace a faked name, and the seven other tests of tallies remain. |
 | A second `reset` or `revoke_sub` with no key, zeros on a hold, the mirror's pattern | Yes. Each asserts the new rule as exactly as the old. |

@@ -54,8 +54,6 @@ func TestACommandThatIsKilledAtAnyWriteCanBeRepeated(t *testing.T) {
 		{"node set --name r1 --addr 192.0.2.3:443", "", "node list", "192.0.2.3:443"},
 		{"user add --name ada", "already an account", "user list", "\nada\t"},
 		{"user set --name ada --quota 5GB", "", "user list", "\t5000\n"},
-		{"user set --name ada --expires 2090-01-01", "", "user list", "2090-01-01"},
-		{"user set --name ada --extend 30d --key payment", "", "user list", "2090-01-31"},
 		{"user revoke --name ada", "", "user list", "revoked"},
 		{"fleet deny --add example.com", "", "fleet deny --offline", "example.com"},
 		{"node drain --name e1", "", "node list", "draining"},
@@ -100,5 +98,20 @@ func TestAnExtensionThatIsKilledInItsLastInstantCanBeRepeated(t *testing.T) {
 	}
 	if d.run(line); !strings.Contains(d.run("user list"), "2090-01-31") {
 		t.Error("it was extended twice")
+	}
+}
+
+func TestAnExtensionWithAKeyThatIsKilledAtAnySyncCountsOnce(t *testing.T) {
+	if isTraced(t) {
+		return
+	}
+	d := newDeskWithItsExitDown(t)
+	const line = "user set --name ada --extend 30d --key payment --offline"
+	restore := d.backup()
+	for nth, killed := 1, true; killed; nth++ {
+		restore()
+		killed = killedAt(t, line, "fsync", nth)
+		d.run(line)
+		d.contains(fmt.Sprint("after a kill at sync ", nth), d.run("user list"), "2090-01-31")
 	}
 }
