@@ -14,7 +14,7 @@ Named LANs, real addresses for guests and bounds on a download's offset each cha
 | `TestAPPPLinkIsALineUnlessItIsNamedAsAVPN` | Weaker: nothing checked any more that an unnamed VPN is respected. [Mended](bugs/carriers-pass-a-ppp-vpn.md). |
 | The three `Test(A)CutBounds...` | Fair. No packet has the count, and they assert the exact upper bound. |
 | Ceilings of closed uploads, CDN limits, the reset and jitter | The limits are unchanged, and a worse result now fails. |
-| The checker's `P1.down` | Weaker for a program of the client's own machine behind `--tun`, whose source is not on loopback, so that bounds would pass for an exact count. Open when this was written. |
+| The checker's `P1.down` | Weaker for a program of the client's own machine behind `--tun`, whose source is not on loopback, so that bounds would pass for an exact count. The checker now holds the device's addresses to an exact count. It cannot know the machine's other addresses. |
 
 The new ceiling of `TestARestoredStateFolderRepeatsNoStandIn`, 2,600, was wrong in another way: one run in 30 gave 2,666, with no change to the code that it tests.
 Addresses repeat in whole blocks, so a single restore varies by about 500. The same ceiling now holds for the mean of twelve, which was 1,735 to 1,925 in three runs.
