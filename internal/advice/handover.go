@@ -29,7 +29,9 @@ func (w *witness) fields() []any {
 	}
 }
 
-func (s *start) fields() []any { return []any{&s.restarted, &s.unsure, &s.freshUntil, &s.triedBy} }
+func (s *start) fields() []any {
+	return []any{&s.restarted, &s.unsure, &s.freshUntil, &s.triedBy, &s.joined, &s.onTrial}
+}
 
 func (e *evidence) fields() []any { return []any{&e.cells, &e.voted, &e.exit} }
 

@@ -83,19 +83,24 @@ func (e *evidence) any(match func(*cell) bool) bool {
 
 // review returns the verdicts, whether the network blocks this address in
 // particular, and how many users that has cost.
-func (e *evidence) review(now time.Duration) (kinds Verdicts, lost int, singledOut bool) {
-	for kind := range e.cells {
+func (e *evidence) review(now time.Duration, s *start) (kinds Verdicts, lost int, singledOut bool) {
+	// A censor's lists hold addresses, so a kind that few have tried fares as another does.
+	// But a closed port says nothing of the others, and clients try those only if they are not warned.
+	var others Verdict
+	for kind := range carrier.Kinds() {
 		c := &e.cells[kind]
-		if kinds[kind] = c.review(now); kinds[kind] == Blocked && c.singledOut {
+		kinds[kind] = c.review(now)
+		blocked := kinds[kind] == Blocked && c.singledOut && !s.isClosed(kind)
+		if blocked {
 			lost, singledOut = lost+c.census.lost(), true
+		}
+		if kinds[kind] == Freezes || blocked && !s.mayBeClosed(kind) {
+			others = cmp.Or(others, kinds[kind])
 		}
 		c.census = census{}
 	}
-	// A censor's lists hold addresses, so a kind that few have tried fares as another does.
-	if i := slices.IndexFunc(kinds[:], func(v Verdict) bool { return v == Freezes || v == Blocked && singledOut }); i >= 0 {
-		for kind, v := range kinds {
-			kinds[kind] = cmp.Or(v, kinds[i])
-		}
+	for kind, v := range kinds {
+		kinds[kind] = cmp.Or(v, others)
 	}
 	clear(kinds[ratedKinds:]) // no bulletin could carry them
 	return kinds, lost, singledOut
@@ -140,6 +145,7 @@ func (t *Tally) Vote(now time.Duration, exit uint16, id carrier.ID, v Vote) {
 	w := t.carriers[id]
 	if w != nil && (v.Outcome == Joined && w.exit == 0 || w.exit == unnamed) {
 		w.joinedAt, w.juror, t.start.unsure = now, v.Juror, false
+		t.start.joined[id.Kind()] = true
 		w.exit, w.voter, w.network = exit, v.Voter, cmp.Or(w.network, v.Network)
 	}
 	own := w != nil && w.exit != 0 && w.voter == v.Voter && w.network != 0 && id.Kind() == v.Kind
@@ -203,13 +209,16 @@ func (t *Tally) Review(now time.Duration) *Bulletin {
 	users, reached := t.reviewCarriers(now)
 	lost, singledOut := 0, false
 	for n, e := range t.active {
-		kinds, lostHere, singledOutHere := e.review(now)
+		kinds, lostHere, singledOutHere := e.review(now, &t.start)
 		lost, singledOut = lost+lostHere, singledOut || singledOutHere
 		if t.find(n, kinds); !e.any(func(c *cell) bool { return !c.empty(now) }) {
 			t.forget(n)
 		} else if now > e.voted+reportTime && !e.any(func(c *cell) bool { return c.disputed(now) }) {
 			delete(t.active, n)
 		}
+	}
+	if singledOut {
+		t.start.beginTrial(now)
 	}
 	t.burned = lost > 0 && burnedShare*lost >= users || !reached && (t.burned || singledOut && now >= t.start.triedBy)
 	if len(t.changes) == 0 && now < t.sent+bulletinEvery {
@@ -240,7 +249,8 @@ func (t *Tally) reviewCarriers(now time.Duration) (users int, reached bool) {
 		if w.review(now); w.exit == 0 || now-w.heardAt > userMemory {
 			continue
 		}
-		if reached = true; w.outlived && w.claimed && !w.counted {
+		reached, t.start.joined[id.Kind()] = true, true
+		if w.outlived && w.claimed && !w.counted {
 			w.counted = true
 			t.cell(now, w.exit, w.network, id.Kind()).trial(w.voter, w.juror, Worked)
 		}

@@ -177,11 +177,15 @@ func TestAnAddressThatNobodyEverReachesIsBurned(t *testing.T) {
 	c := newCrowd(t)
 	c.complain(here, carrier.QUIC, 5)
 	c.pass(untried / 2)
-	if c.want(here, Blocked, false); c.verdicts(here)[carrier.TLS] != Blocked {
-		t.Error("the other kind is not taken to be blocked too")
+	if c.want(here, Blocked, false); c.verdicts(here)[carrier.TLS] != Unknown {
+		t.Error("clients are not left to try the other kind")
 	}
 	c.pass(untried / 2)
 	c.want(here, Blocked, true)
+	c.complain(here, carrier.TLS, 2)
+	if c.pass(ReviewEvery); c.verdicts(here)[carrier.TLS] != Blocked {
+		t.Error("clients are not warned of the other kind, though it has failed too")
+	}
 }
 
 func TestARestartIsAnnouncedAndHidesNoBurn(t *testing.T) {
@@ -414,7 +418,6 @@ func BenchmarkFullSize(b *testing.B) {
 }
 
 func TestAClosedUDPPortIsNoBurn(t *testing.T) {
-	testkit.KnownIssue(t, `it is burned at`, "a relay whose UDP port alone is closed takes itself for burned, and spends a spare address")
 	c := newCrowd(t)
 	c.complain(here, carrier.QUIC, 5)
 	for range 2 * untried / time.Second {
@@ -424,5 +427,33 @@ func TestAClosedUDPPortIsNoBurn(t *testing.T) {
 		if c.tally.Burned() {
 			t.Fatalf("it is burned at %v, though nobody has failed to reach it over TCP", c.now)
 		}
+	}
+}
+
+func TestOneBriefTLSCarrierShowsThatAClosedUDPPortIsNoBurn(t *testing.T) {
+	c := newCrowd(t)
+	c.pass(5 * untried) // the first clients come late
+	c.complain(here, carrier.QUIC, 5)
+	c.pass(trialTime / 2)
+	c.want(here, Blocked, false)
+	c.tally.Ended(c.join(here, carrier.TLS, 1000).id)
+	c.holders = nil
+	c.complain(here, carrier.QUIC, 5)
+	c.pass(2 * untried)
+	c.want(here, Blocked, false)
+}
+
+func TestAUDPPortThatIsClosedLaterIsNoBurn(t *testing.T) {
+	testkit.KnownIssue(t, `it is burned at`, "a relay whose UDP port is closed after clients have used it takes itself for burned, and spends a spare address")
+	c := newCrowd(t)
+	holders := c.succeed(here, carrier.QUIC, 12)
+	c.pass(time.Minute)
+	c.block(holders, Unreachable)
+	c.pass(keepAlive)
+	if c.verdicts(here)[carrier.QUIC] != Blocked {
+		t.Fatal("clients are not warned of quic")
+	}
+	if c.tally.Burned() {
+		t.Errorf("it is burned at %v, though nobody has failed to reach it over TCP", c.now)
 	}
 }

@@ -20,3 +20,13 @@ func TestARelayThatRefusesForLackOfRoomDoesNotLookBurned(t *testing.T) {
 		}
 	}
 }
+
+func TestARelayLooksBurnedOnlyIfItTakesItsAddressForBlocked(t *testing.T) {
+	for tls, want := range map[advice.Verdict]string{advice.Unknown: LooksNoQUIC, advice.Blocked: LooksBurned} {
+		c := &advice.Condition{Troubles: []advice.Finding{{Network: 1, Kinds: advice.Verdicts{advice.Blocked, tls}}}}
+		c.Accounts[carrier.QUIC][advice.Unreachable], c.Networks[advice.Blocked] = 6, 1
+		if got := relayState(&authority.Node{Record: new(fleet.Record)}, relayNews{conditions: []*advice.Condition{c}}, 0).Looks; got != want {
+			t.Errorf("with tls %v it looks %s, want %s", tls, got, want)
+		}
+	}
+}

@@ -47,6 +47,7 @@ const (
 	LooksFrozen     = "frozen"   // most reach it, and then their connections freeze
 	LooksTLSOnly    = "tls-only" // quic fails and tls works
 	LooksQUICOnly   = "quic-only"
+	LooksNoQUIC     = "no-quic" // quic fails, and the relay does not take that for a block of its address
 )
 
 // A Survey is the fleet as its exits tell it. Its JSON is that of "fleet status --json".
@@ -276,8 +277,12 @@ func relayState(n *authority.Node, news relayNews, blind int) RelayState {
 	default:
 		s.Health = HealthUnknown
 	}
-	if s.Looks = looks(s.QUIC, s.TLS); s.Looks == LooksBurned && s.Load.Fullness >= nearlyFull {
+	switch s.Looks = looks(s.QUIC, s.TLS); {
+	case s.Looks != LooksBurned:
+	case s.Load.Fullness >= nearlyFull:
 		s.Looks = LooksFull
+	case s.TLS.failed() == 0 && s.blamesOnlyQUIC():
+		s.Looks = LooksNoQUIC
 	}
 	return s
 }

@@ -89,6 +89,9 @@ func (s Survey) notes() (notes []string) {
 		if r.Health != HealthDown && (r.Looks == LooksBurned || r.Looks == LooksFrozen) {
 			blocked = append(blocked, r.Name)
 		}
+		if r.Looks == LooksNoQUIC {
+			notes = append(notes, fmt.Sprintf("%s fails clients over UDP only, so far. See that no firewall closes its UDP port %d.", r.Name, r.Addr.Port()))
+		}
 		if r.Load.Outdated {
 			outdated = append(outdated, r.Name)
 		}

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"larchway.example/larchway/internal/advice"
@@ -38,6 +39,12 @@ func (w *Where) add(c advice.Condition) {
 		*w = other
 	}
 	w.Doubted = doubted
+}
+
+// blamesOnlyQUIC reports whether the relay knows of troubles, and holds none of them against tls.
+func (w Where) blamesOnlyQUIC() bool {
+	tlsFails := func(t Trouble) bool { return t.TLS == advice.Blocked.String() || t.TLS == advice.Freezes.String() }
+	return len(w.Troubles) > 0 && !slices.ContainsFunc(w.Troubles, tlsFails)
 }
 
 func (w Where) networks() int { return w.WorksOn + w.FreezesOn + w.BlockedOn }

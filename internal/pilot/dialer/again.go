@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"time"
 
+	"larchway.example/larchway/internal/advice"
+	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/dial"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/pilot/pool"
@@ -17,10 +19,26 @@ import (
 const againSpread = 5 * time.Second
 
 // back returns a relay that has restarted and has failed this client just once, unless such a one is being tried.
-func (s *Situation) back() (found *fleet.Relay) {
+func (s *Situation) back() *fleet.Relay {
+	return s.blamed(func(e ways.Entry) bool { return e.Strikes == 1 && s.Directory.Advice(e.Addr, e.Kind).Back })
+}
+
+// untriedOverTCP returns a relay that has failed this client and others over UDP, and does not know whether
+// its address is blocked or only that port closed. One dial over TCP saves it a move.
+func (s *Situation) untriedOverTCP() *fleet.Relay {
+	return s.blamed(func(e ways.Entry) bool {
+		if e.Outcome != dial.Unreachable || e.Kind.Transport() != carrier.UDP {
+			return false
+		}
+		return s.Directory.Advice(e.Addr, e.Kind).Verdict == advice.Blocked && s.Directory.Advice(e.Addr, carrier.TLS).Verdict == advice.Unknown
+	})
+}
+
+// blamed returns a relay whose failure is worth one more dial, unless such a one is being tried.
+func (s *Situation) blamed(worthADial func(ways.Entry) bool) (found *fleet.Relay) {
 	relays := s.Directory.Relays()
 	for _, e := range s.History.Record.Entries() {
-		if e.Strikes != 1 || e.Outcome == dial.Unhelpful || !s.Directory.Advice(e.Addr, e.Kind).Back {
+		if e.Outcome == dial.Unhelpful || !worthADial(e) {
 			continue
 		}
 		for i := range relays {

@@ -64,7 +64,7 @@ func (s *Situation) spare() (want, bool) {
 	w := s.in(mode, s.spareKind(n.hopeful))
 	w.Victim, w.urgent, w.Leisurely = s.leastValuable(s.spent), n.hopeful == 0, mode == Steady && n.trusted > 0 || !s.Pool.InUse
 	w.uplink = max(slices.Index(s.Uplinks, s.Pool.Main()), 0)
-	freezes, back := s.Freezes(), s.back()
+	freezes, back, untried := s.Freezes(), s.back(), s.untriedOverTCP()
 	if s.Pool.Congested {
 		w.Dial.Patient, w.Dial.Patience = true, longDial
 	} else if n.trusted == 0 && !w.Dial.Kind.Ordered() && h.answered[w.Dial.Kind] && freezes {
@@ -106,6 +106,9 @@ func (s *Situation) spare() (want, bool) {
 		w.Victim = s.leastValuable(func(c *pool.Carrier) bool { return c.Up() && (!c.Kind.Ordered() || !n.unordered) })
 	case back != nil && n.hopeful > 0 && (mode == Steady || s.noOther(&w)):
 		s.tryAgain(&w, back)
+	case untried != nil && n.unordered && mode == Steady:
+		w.Dial.Kind = carrier.TLS
+		s.tryAgain(&w, untried)
 	case s.tryPlainer(&w, n):
 	case n.kept >= s.size():
 		return s.lookAgain(w)
