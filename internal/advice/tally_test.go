@@ -450,10 +450,22 @@ func TestAUDPPortThatIsClosedLaterIsNoBurn(t *testing.T) {
 	c.pass(time.Minute)
 	c.block(holders, Unreachable)
 	c.pass(keepAlive)
+	c.complain(here, carrier.QUIC, 8) // the idle, as their keep-alives fail
+	c.pass(ReviewEvery)
 	if c.verdicts(here)[carrier.QUIC] != Blocked {
 		t.Fatal("clients are not warned of quic")
 	}
 	if c.tally.Burned() {
 		t.Errorf("it is burned at %v, though nobody has failed to reach it over TCP", c.now)
+	}
+
+	// The ceiling is one spare: the next address, with the same port closed, is kept.
+	next := newCrowd(t)
+	next.complain(here, carrier.QUIC, 12)
+	next.pass(trialTime / 2)
+	next.join(here, carrier.TLS, 1000)
+	next.pass(2 * untried)
+	if next.tally.Burned() {
+		t.Error("it would spend a second spare")
 	}
 }
