@@ -651,3 +651,5 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [A retired exit keeps the key that assigns relays](bugs/a-retired-exits-key.md)
 - [Carriers went round a PPP VPN](bugs/carriers-pass-a-ppp-vpn.md)
 - [A review of the changed tests of `--tun` and of cut streams](review-of-changed-device-tests.md)
+- [A fourth reading of changed tests](a-fourth-reading-of-changed-tests.md)
+- [A second address for the exits](a-second-address-for-the-exits.md)
