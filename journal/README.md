@@ -157,6 +157,7 @@ An entry is *current* if no later one overturns its decision or finding. Otherwi
 | [A device too many](a-device-too-many.md) | Refusing it before it is served, without shutting out one that crashed | Current |
 | [Commands beside the service](commands-beside-the-service.md) | What an independent check found, and how two writers keep from losing names and extensions | Partly replaced by [Additions](additions.md) |
 | [Additions](additions.md) | Storing each extension under its key, and deriving the expiry | Current |
+| [A check of additions](a-check-of-additions.md) | Extensions that come late, payments with no key, and a review of changed tests | Current |
 | [Signed settings](signed-settings.md) | Nodes that follow the authority, and a firewall on the exit's own sockets | Current |
 | [The operator in their own tunnel](the-operator-in-the-tunnel.md) | A pass in the TLS hello, which opens only the control ports | Current |
 | [One key less](one-key-less.md) | Dropping the gossip key, and waiting for exits' disks | Current |
