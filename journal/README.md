@@ -649,6 +649,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [Ceilings for the pilot's expected failures](ceilings-for-the-pilot.md)
 - [Setup and status told the operator the wrong thing](bugs/what-the-operator-was-told.md)
 - [A client that loses UDP goes on dialling quic](bugs/dials-after-udp-is-lost.md)
+- [An exit kept quiet about what it could not do](bugs/what-an-exit-cannot-serve.md)
 - [A retired exit keeps the key that assigns relays](bugs/a-retired-exits-key.md)
 - [Carriers went round a PPP VPN](bugs/carriers-pass-a-ppp-vpn.md)
 - [A review of the changed tests of `--tun` and of cut streams](review-of-changed-device-tests.md)

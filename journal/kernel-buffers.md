@@ -63,7 +63,11 @@ whenever no carrier delivered, which is just when it matters; that rule is gone.
 A pinned idle buffer dropped part of a burst before the exit could look at it. With 200 rested downloads and an outage of 58 s at an exit with 512 MiB, 14 to 23 lost their ends.
 An idle buffer is now shrunk but not pinned. It is pinned at the first review only if its window cannot be paid for, so it can be unpaid for as long as that review takes. That alone left 3 of 200, in one run.
 Setting a size pins a buffer for an instant, so a buffer that a burst is filling is no longer resized. That left none, in one run, though the kernel still counted three drops.
-An exit with no memory left still pins, and so still breaks a window that it has advertised.
+Three further runs lost none either. With all 200 bursts at once, the exit's receive queues and resident memory peaked at 70 and 82 MiB on a budget of 512 MiB, and at 62 and 70 MiB on one of 128 MiB.
+Each is one run, sampled four times a second at most, and resident memory includes the program's code.
+
+An exit with no memory left still pins, and so still breaks a window that it has advertised. To end that, an idle download would have to keep its loan until its window was used up.
+We have not tried this. We expect a few hundred idle connections to hold all the loans then, and to slow every other download.
 
 ## The heap had a hole too
 
