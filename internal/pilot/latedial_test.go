@@ -25,13 +25,17 @@ func TestThePromisedDialsAreMadeOnASlowDisk(t *testing.T) {
 	began := w.Now
 	w.Run(2 * time.Minute)
 	last, ceiling := began, 5*second // for the first, of which 2 s go to noticing the outage
+	ended := began + 100*second
 	for _, at := range w.Dials {
-		if at > began && last < began+100*second {
+		if at > began && last < ended {
 			if at-last > ceiling {
 				t.Errorf("no dial was made from %v to %v", last, at)
 			}
 			last, ceiling = at, 32*second
 		}
+	}
+	if ended-last > ceiling {
+		t.Errorf("no dial was made after %v", last)
 	}
 	w.mustFetch(1000, second)
 }
