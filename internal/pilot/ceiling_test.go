@@ -2,6 +2,7 @@ package pilot_test
 
 import (
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -51,6 +52,29 @@ func (w *world) expectAtMost(name report.EventName, most int) {
 	if n := w.count(name); n > most {
 		w.t.Errorf("%s was logged %d times, and its ceiling is %d", name, n, most)
 	}
+}
+
+// An allowance is the ceiling on how often a known issue may break one clause in a story.
+type allowance struct {
+	clause, issue string
+	left          int
+}
+
+func (w *world) allow(clause string, most int, issue string) {
+	w.allowances = append(w.allowances, allowance{clause: clause, issue: issue, left: most})
+}
+
+// spendAllowance reports a broken promise as a known failure and returns true, if an allowance is left for it.
+func (w *world) spendAllowance(broken error) bool {
+	for i := range w.allowances {
+		a := &w.allowances[i]
+		if a.left > 0 && strings.Contains(broken.Error(), a.clause) {
+			a.left--
+			testkit.KnownFailure(w.t, a.issue, a.clause)
+			return true
+		}
+	}
+	return false
 }
 
 // expectRare is the ceiling on the share of runs that miss a goal. Within it, it logs nothing that an expected failure would have to name.

@@ -11,6 +11,8 @@ import (
 
 var slowTrips = []time.Duration{2200 * time.Millisecond, 3 * second, 4 * second, 8 * second}
 
+const slowFailover = "at a round trip of over 2 s a failover can cost a dial, and on tls the next request can take two round trips"
+
 // onSlowRoutes tells a story for each kind of carrier, with one relay and with several. The story sets the round trip.
 func onSlowRoutes(t *testing.T, story func(w *world, rtt time.Duration, overTCP bool)) {
 	testkit.Slow(t)
@@ -19,17 +21,33 @@ func onSlowRoutes(t *testing.T, story func(w *world, rtt time.Duration, overTCP 
 		for _, relays := range []int{1, 4} {
 			for _, rtt := range slowTrips {
 				t.Run(fmt.Sprint("tcp=", overTCP, ",relays=", relays, ",rtt=", rtt), func(t *testing.T) {
-					for seed := range uint64(seedCount(1)) {
-						w := newWorldOf(t, fmt.Sprint("clean,block-udp=", overTCP), seed, relays)
-						if rtt > 5*second {
-							w.open = "P4.progress" // no byte can come within 5 s of its request
-						}
-						story(w, rtt, overTCP)
+					t.Parallel()
+					for seed := range uint64(slowSeeds()) {
+						t.Run(fmt.Sprint(seed), func(t *testing.T) {
+							w := newWorldOf(t, fmt.Sprint("clean,block-udp=", overTCP), seed, relays)
+							if rtt > 5*second {
+								w.open = "P4.progress" // no byte can come within 5 s of its request
+								w.mayLoseSpares(relays - 1)
+							}
+							story(w, rtt, overTCP)
+						})
 					}
 				})
 			}
 		}
 	}
+}
+
+func slowSeeds() int {
+	if testkit.IsLong() {
+		return seedCount(8)
+	}
+	return seedCount(1)
+}
+
+// mayLoseSpares allows for so many healthy carriers to be closed, and reports that as a known failure.
+func (w *world) mayLoseSpares(most int) {
+	w.allow("carriers.kept", most, "when the round trip jumps to over 5 s, spare carriers can be closed")
 }
 
 // chat returns a stream that brings a few bytes each second.
@@ -157,16 +175,58 @@ func TestANewClientStartsOnASlowRouteWithNoTCP(t *testing.T) {
 }
 
 func TestAFailoverOnASlowRouteWaitsForItsAnswer(t *testing.T) {
-	onSlowRoutes(t, func(w *world, rtt time.Duration, _ bool) {
+	onSlowRoutes(t, func(w *world, rtt time.Duration, overTCP bool) {
 		f := w.settle().chat()
 		w.Run(8 * second)
 		w.fault(fmt.Sprint("set rtt=", rtt))
 		w.Run(2 * time.Minute)
 		w.expect(report.Failover, 0)
+		if overTCP {
+			w.allow("P3.no-dial", 1, slowFailover)
+			w.allow("P4.progress", 1, slowFailover)
+		}
 		w.primary().Crash()
 		w.until(10*second+4*rtt, "failover", f.done)
 		w.expect(report.Failover, 1)
 		w.mustFetch(1000, 2*rtt+second)
+	})
+}
+
+// With nothing coming, the session falls idle. Its carriers then take turns, and none ever has all its pings answered.
+func TestASessionThatFallsIdleFailsOverOnASlowRoute(t *testing.T) {
+	testkit.Slow(t)
+	for _, rtt := range slowTrips {
+		t.Run(rtt.String(), func(t *testing.T) {
+			seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
+				f := w.settle().chat()
+				w.Run(8 * second)
+				w.fault(fmt.Sprint("set rtt=", rtt))
+				if rtt > 5*second {
+					w.mayLoseSpares(3)
+					w.allow("P3.no-dial", 1, slowFailover)
+				}
+				w.Run(3 * time.Minute)
+				w.standby().PartFromRelays(20 * second)
+				w.primary().Crash()
+				took := w.until(30*second+5*rtt, "failover", f.done)
+				w.expect(report.Failover, 1)
+				return took
+			})
+		})
+	}
+}
+
+func TestABlockOfUDPIsLearntOnASlowRoute(t *testing.T) {
+	testkit.Slow(t)
+	seeds(t, "clean,block-udp=true,rtt=8s", func(_ *testing.T, w *world) time.Duration {
+		w.open = "P4.progress" // no byte can come within 5 s of its request
+		f := w.chat()
+		w.Run(5 * time.Minute)
+		failed := w.count(report.DialFailed)
+		w.Run(3 * time.Minute)
+		w.expectFlowing(f)
+		w.expectAtMost(report.DialFailed, failed+3)
+		return 0
 	})
 }
 
@@ -181,5 +241,27 @@ func TestADialOnASlowRouteWaitsForItsAnswer(t *testing.T) {
 		w.Run(2 * rtt)
 		got := f.got()
 		w.until(10*second+6*rtt, "byte", func() bool { return f.got() > got })
+	})
+}
+
+// A link that has just become slow looks congested, which is no reason to give a dial less than its round trip.
+func TestASpareOnASlowRouteWaitsForItsAnswer(t *testing.T) {
+	testkit.Slow(t)
+	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
+		w.open = "P4.progress" // no byte can come within 5 s of its request
+		w.mayLoseSpares(3)
+		f := w.settle().chat()
+		w.Run(8 * second)
+		w.fault("set rtt=6s")
+		w.Run(time.Minute)
+		for _, l := range w.Pilot.Links()[1:] {
+			w.fault(fmt.Sprint("reset relay=", l.Addr()))
+		}
+		failed, dials := w.count(report.DialFailed), w.count(report.Dial)
+		w.until(3*time.Minute, "dial", func() bool { return w.count(report.Dial) > dials })
+		w.Run(15 * second)
+		w.expect(report.DialFailed, failed)
+		w.expectFlowing(f)
+		return 0
 	})
 }

@@ -29,7 +29,8 @@ type world struct {
 	known   []check.Hardship
 	unlucky *atomic.Int64
 	// In an expected failure, a promise that breaks in this hardship is reported as dialInDoubt.
-	doubt check.Hardship
+	doubt      check.Hardship
+	allowances []allowance
 }
 
 // seeds runs a story in a few worlds, or in PILOT_SEEDS of them. A story may
@@ -125,7 +126,8 @@ func newWorldWithExits(t *testing.T, profile string, seed uint64, relays, exits 
 			broken = nil
 		}
 		for _, err := range broken {
-			if w.open == "" || !regexp.MustCompile(w.open).MatchString(err.Error()) {
+			open := w.open != "" && regexp.MustCompile(w.open).MatchString(err.Error())
+			if !open && !w.spendAllowance(err) {
 				t.Error(err)
 			}
 		}

@@ -161,6 +161,9 @@ func Next(s *Situation) Plan {
 	if w.Wanted, w.NoRoute = true, !s.routed(); w.NoRoute {
 		return w.Plan
 	}
+	if !w.lastCall { // whose slots only fit each other
+		w.Dial.Patience = max(w.Dial.Patience, min(s.Pool.SlowTrip()*5/4, w.longest))
+	}
 	h := s.History
 	since := min(h.wanted, s.Now)
 	if w.Mode == Outage {

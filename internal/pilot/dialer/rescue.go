@@ -107,7 +107,7 @@ func (s *Situation) rescue() want {
 	if s.aimAtDeadline(&w, budget); due < s.Pool.Began()+savesAfter {
 		w.notBefore = min(w.notBefore, due) // the deadline may be earlier than that, as after a sleep
 	}
-	s.allowForDelay(&w, h.attempts >= quick)
+	s.listenLonger(&w, h.attempts >= quick)
 	s.addErrand(&w)
 
 	for _, c := range s.Pool.Carriers {
@@ -133,13 +133,10 @@ func (s *Situation) rescue() want {
 	return w
 }
 
-// allowForDelay has a dial wait for as long as the link is known to need. A single shot that can listen
-// waits longer still, since that takes no place and the link may have become slower. With spread, no other dial is near.
-func (s *Situation) allowForDelay(w *want, spread bool) {
+// listenLonger has a single shot that can listen wait for longer than the link is known to need, since
+// that takes no place and the link may have become slower. With spread, no other dial is near.
+func (s *Situation) listenLonger(w *want, spread bool) {
 	if !listens(w.Dial.Kind) {
-		if !w.lastCall {
-			w.Dial.Patience = max(w.Dial.Patience, min(s.Pool.SlowTrip()*5/4, w.longest))
-		}
 		return
 	}
 	w.Dial.Longer = s.slowness()

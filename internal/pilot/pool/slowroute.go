@@ -1,6 +1,10 @@
 package pool
 
-import "time"
+import (
+	"time"
+
+	"larchway.example/larchway/internal/carrier"
+)
 
 // Where a round trip takes nearly three seconds or more, no pong can show that a carrier has worked within
 // the last three. Each pong then earns its carrier time for the next, and dials wait as long as the link needs.
@@ -35,6 +39,16 @@ func (p *Pool) timeAnswer(c *Carrier) {
 	}
 }
 
+// answerDue returns how long a dial may be ignored before its relay is blamed, given how long on a quick link.
+// That must be before the dial times out, or a kind that is blocked would be tried for ever.
+func (p *Pool) answerDue(quick time.Duration) time.Duration {
+	const latest = carrier.DialTimeout - minGap
+	if p.slowTrip+time.Second > latest {
+		return quick + p.slowTrip // no relay could have answered in time
+	}
+	return min(quick+p.slowTrip, latest)
+}
+
 // awaitFirstPong gives a carrier that has just come up on a slow link the time for one round trip.
 func (p *Pool) awaitFirstPong(c *Carrier) {
 	if p.slowTrip > 0 && c.AnswerTime() >= slowRoute {
@@ -67,6 +81,8 @@ func (p *Pool) timePong(now Time, c *Carrier, asked Time) {
 	case c.latest < tooSlow:
 	case p.Congested:
 		c.since = now
+	case c.Kind.Ordered():
+		c.since = now // pongs pause whenever other messages fill TCP's window, which is small after its time-outs
 	default:
 		c.since = max(c.since, now+leastPatience-failAfter)
 	}

@@ -90,10 +90,15 @@ func (p *Pool) passTurn(now Time) {
 	default:
 		t.speaker = nil
 	}
-	if p.Any(func(c *Carrier) bool {
+	finishing := slices.IndexFunc(p.Carriers, func(c *Carrier) bool {
 		return c != next && c.Kind.Movable() && c.owesPings() && !c.flow.Parked
-	}) {
-		return // it has pings to finish
+	})
+	if finishing >= 0 {
+		// On a slow route some ping is always on its way, so the turn would stay with nobody. That flow is sending anyway.
+		if p.slowTrip > 0 {
+			t.speaker, t.began = p.Carriers[finishing], now
+		}
+		return
 	}
 	if !p.Budget.Vouched(now, next.flow) || p.uplink.Lapsed(next.flow) {
 		if at := p.Budget.Admits(now, next.flow); !p.due(now, at) {

@@ -122,7 +122,7 @@ func (p *Pool) judgeDial(now Time, c *Carrier) {
 	if c.Kind.Ordered() {
 		patience = 3 * promptAnswer // TCP repeats its first packet only once a second
 	}
-	if !p.Congested && p.due(now, c.Dialled+patience+p.slowTrip) && p.othersWork(now, c) {
+	if !p.Congested && p.due(now, c.Dialled+p.answerDue(patience)) && p.othersWork(now, c) {
 		p.blame(now, c, dial.Unreachable)
 	}
 	if !p.InUse && p.CanAsk() {
