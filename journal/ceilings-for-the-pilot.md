@@ -28,3 +28,17 @@ Running on showed one thing that nobody had seen. The last row's test used to st
 | The 30 seeds of a long outage on `hostile` had become a rate. | They pass, as `TestALongOutageThatMovesAClientBreaksNoPromise`. |
 | `TestPolicies` allowed a stall beside a tls carrier. | Its own seeds pass with none. Only the further runs that measure the rate may have one. |
 | A hardship in the pilot's other stories passed in silence. | It is reported as a known failure, and its rate is still bounded. |
+
+## The review
+
+A model that wrote none of these changes read each against the test that it replaced.
+
+| Change | Verdict |
+|---|---|
+| Two rows went with the second policy for counting flows. | As strict. The rows of the policy that remains are unchanged. |
+| Two tests expect `refused` in place of `no_exit`. | Stricter, since the state is narrower. |
+| Two tests of a blocked CDN lost their marks. | Stricter. Their bodies are the same. |
+| The ceiling for dials on a slow disk | Too weak, and mended. It did not look at the time after the last dial, so dials could have stopped altogether. |
+| Three patterns name one more clause. | As strict. Each story now runs on, and a ceiling in other words bounds the same wait. |
+| An expiry also ends the wait for a lost session. | As strict, since the checker fails an expiry that comes early. |
+| The other ceilings, the restored seed and `TestPolicies` | Stricter. The reviewer did not measure the ceilings again. |

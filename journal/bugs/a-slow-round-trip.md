@@ -36,10 +36,26 @@ At 2.2 s a lone tls carrier was abandoned 94 times in 330 s, and is now abandone
 At first every spread-out dial of an outage listened for 10 s. A parked flow cannot probe beside a dial, so over 30 seeds the scorecard's `blackout` went from 1.6 to 2.3 s at p90, and `blackout-nat` from 4.4 to 5.8 s.
 Only a client with no parked flow listens that long now, and both rows are as they were. `deadline` went from 11.2 to 14.4 s, well inside its range of 9 to 60 s. No other row left its own range.
 
+## What more seeds showed
+
+The stories first ran one seed. A tester, a model, ran eight and found four more faults.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| A session whose exit had died did not fail over for minutes, in 7 of 9 runs at 3 to 8 s. | With nothing coming it fell idle, and its quic carriers took turns. A turn passes only once the others have had all their pings answered, which on such a link they never have. So no carrier had the turn, and no Hello left. | The turn goes to a carrier that is still pinging. Its flow is sending anyway, so the limit of six is not touched. |
+| At 6 s a spare's dial failed although its relay answered. | A link that has just become slow looks congested, and that cut the dial's wait to 4.4 s. | Every dial but a last call's waits for the known round trip. Only an outage's dials did. |
+| At 8 s with no UDP, the client tried quic four times a minute for ever. | The blame was due at 10.5 s, and the dial had ended at 10 s. | The blame comes just before the time-out, if an answer could have come by then. |
+| A lone tls carrier was abandoned during a failover at 4 s, which cost a dial. | Its pongs paused for 2.2 s, probably because the questions filled TCP's window, and each pong earned it only 1.5 s. | A pong on tls earns the full 2.7 s. A freeze on such a link is therefore noticed 1.2 s later than it was. |
+
+Before these fixes, real programs carried a chat while the round trip went through 2, 0.04, 5, 0.04, 8, 3 and 0.04 s. The eight runs had one relay or four, UDP or none, and no loss or 10%.
+No byte was wrong, no minute had over six flows, and the longest stall was 14.6 s. A freeze afterwards was noticed within 2.6 s.
+
 ## What is left
 
 - When the round trip jumps, TCP times out until it has measured the new one. A lone tls carrier then stands for up to four round trips.
 - Beyond 4.4 s a new client's first dials are too short, and the limit of six holds back the next for up to a minute. Beyond about 8 s no dial succeeds, though open carriers go on.
-- In a second seed, a spare was replaced needlessly at 8 s, and a failover over tls cost a dial at 4 s and a stall of 5.03 s at 3 s. We have not traced these.
+- After a jump to 8 s, the dials of the first seconds can use up the minute's places. Spare carriers then may not send, and are closed once a NAT would have forgotten them.
+- At 2.2 s a tls carrier still has only 3 s, and a pause in a failover can cost a dial. The first request after a failover over tls can take two round trips.
+- An idle session on a slow link never stops pinging, because its retries begin before the first answer can come.
 
-**Tests.** `internal/pilot/slowroute_test.go` has each story for both kinds, for one relay and four, at 2.2 to 8 s.
+**Tests.** `internal/pilot/slowroute_test.go` has each story for both kinds, for one relay and four, at 2.2 to 8 s. `internal/carrier/endpoint/slowlink_test.go` has the real handshakes.
