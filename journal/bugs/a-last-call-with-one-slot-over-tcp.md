@@ -68,6 +68,23 @@ With nothing blocked, the CDN, or the CDN and the relays in use, 5 of 216 lossy 
 
 The test of the lossy story, whose seeds are others, loses 8 sessions of 50 at 280 s. That is near the 13% in which all three SYNs fail.
 
-**The cost.** The CDN's dial on a lossy link has three SYNs, where it had eight, so a few more sessions expire in an outage's last three seconds. An outage that ends in its last 72 s can wait up to 40 s for the next dial.
+**The cost.** An outage that ends in its last 72 s can wait up to 40 s for the next dial.
 
 **Two uplinks are left as they were.** Four single shots over TCP and two over UDP take all six places. That leaves none for the look, and no shot that a slow uplink could answer, which is what undid the first attempt.
+
+## The third SYN must be heard
+
+As first kept, that call lost more sessions in an outage's last three seconds when only UDP was blocked. A tester, a model, showed that this was no chance.
+The CDN's dial sent its third SYN 50 ms before it was given up, too late for any answer, and all three SYNs to the plain relay came before 297 s.
+
+The CDN's dial now starts 0.3 s earlier and waits that much longer. The plain relay's comes as close before it as the gap between dials allows, 1.25 s later than it was.
+These are the sessions that expired on `lossy`.
+
+| Blocked | Outage | Before the third attempt | As first kept | Plain dial at 8.45 s, for 2.05 s | Now |
+|---|---|---|---|---|---|
+| UDP | 297 s | 14 of 100 | 27 of 100 | 16 of 100 | 9 of 100 |
+| UDP | 300 s | 48 of 100 | 49 of 100 | 31 of 60 | 24 of 60 |
+| UDP and the CDN | 280 s | all, as above | 7 of 60 | 15 of 60 | 7 of 60 |
+
+The first guess, in the fifth column, moved only the plain relay's dial and wasted its third SYN too. That is how the cause was found.
+A network with no CDN, and a client that had no UDP before its outage, never use these slots. A lossy link with a longer round trip was not measured again.

@@ -49,6 +49,8 @@ The stories first ran one seed. A tester, a model, ran eight and found four more
 
 Before these fixes, real programs carried a chat while the round trip went through 2, 0.04, 5, 0.04, 8, 3 and 0.04 s. The eight runs had one relay or four, UDP or none, and no loss or 10%.
 No byte was wrong, no minute had over six flows, and the longest stall was 14.6 s. A freeze afterwards was noticed within 2.6 s.
+Two runs with the fixes, four relays and 10% loss kept the same promises. Their longest stalls were 21.5 s over quic, just after the jump to 8 s, and 9.2 s over tls.
+The missing failover showed only in the simulator: one real run at 4 s failed over after 31 s without the fix, and one after 32 s with it.
 
 ## What is left
 

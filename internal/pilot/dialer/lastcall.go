@@ -99,7 +99,7 @@ var mixedCall = []slot{udp(2000*ms, singleShot), tcp(4250*ms, singleShot).toCDN(
 // is then left for a look at the link half way through the saving. See journal/bugs/a-last-call-with-one-slot-over-tcp.md.
 var (
 	slowMixedCall  = []slot{udp(2050*ms, singleShot), tcp(4250*ms, 1150*ms).toCDN(), tcp(9150*ms, shortDial), udp(5650*ms, singleShot)}
-	lossyMixedCall = []slot{udp(2200*ms, singleShot), tcp(5300*ms, 2050*ms).toCDN(), tcp(10300*ms, shortDial), udp(1100*ms, singleShot)}
+	lossyMixedCall = []slot{udp(2200*ms, singleShot), tcp(5600*ms, 2350*ms).toCDN(), tcp(9050*ms, shortDial), udp(1100*ms, singleShot)}
 )
 
 // lookBefore is how long before the deadline that look is made.
