@@ -69,6 +69,7 @@ func TestARelayWithNoPinIsDialledOnlyByItsOwnName(t *testing.T) {
 	w := newWorld(t, "freeze-25,loss=0,allow-names=a.example", 1)
 	pinned := w.Invite.Relays[3].Addr.String()
 	w.PinOnly(3)
+	w.Restart() // with the changed link
 	w.ListNames("a.example")
 	w.mustFetch(500_000, 3*time.Minute)
 	if w.Run(3 * time.Minute); w.dialled(0, func(e report.Event) bool { return borrowsName(e) && e.Relay != pinned }) {
