@@ -119,7 +119,9 @@ An entry is *current* if no later one overturns its decision or finding. Otherwi
 | [A second reading of changed tests](a-second-reading-of-changed-tests.md) | Which later changes made a test weaker, and two faults that the strict forms show | Current |
 | [A third reading of changed tests](a-third-reading-of-changed-tests.md) | Which mended tests ask less than before, and the latest fixes on real processes | Current |
 | [Real processes on a machine that stalls](a-machine-that-stalls.md) | Which end-to-end tests fail by chance or on a stalled machine, and two replacements that were weaker | Current |
-| [Tests that fail by chance](flaky-tests.md) | How stalls made tests fail under the race detector, and what can still fail | Current |
+| [Tests that fail by chance](flaky-tests.md) | How stalls made tests fail under the race detector, and what can still fail | Partly replaced by [An excuse must be measured](excuses-that-are-measured.md) |
+| [An excuse must be measured](excuses-that-are-measured.md) | The limits that were restored, and when a stall of the machine excuses a miss | Current |
+| [Ceilings for the simulator](ceilings-of-the-simulator.md) | How bad each expected failure may be, and what they had hidden | Current |
 
 | Exits | Subject | Status |
 |---|---|---|
