@@ -190,19 +190,22 @@ func TestSurvey(t *testing.T) {
 	exits := r.startFleet(2)
 	r.add(fleet.RoleExit)
 	var ids []fleet.NodeID
-	for range 4 {
+	for range 5 {
 		ids = append(ids, r.startRelay(r.add(fleet.RoleRelay)).node.ID)
 	}
 	r.add(fleet.RoleRelay)
 	r.publish()
 	exits[0].load.Store(&directory.Load{Sessions: 5})
 	network := advice.NetworkOf(netip.MustParseAddr("198.51.100.1"))
-	blocked := advice.Finding{Network: network, Kinds: advice.Verdicts{advice.Blocked, advice.Unknown}}
+	// A relay that clients have reached over UDP holds a block against both kinds. One whose port may be closed does not.
+	blocked := advice.Finding{Network: network, Kinds: advice.Verdicts{advice.Blocked, advice.Blocked}}
+	closed := advice.Finding{Network: network, Kinds: advice.Verdicts{advice.Blocked, advice.Unknown}}
 	for _, e := range exits[:2] {
 		for _, id := range ids {
 			e.config.Board.Post(id, new(advice.Bulletin))
 		}
 		e.config.Board.Post(ids[1], &advice.Bulletin{Changes: []advice.Finding{blocked}})
+		e.config.Board.Post(ids[4], &advice.Bulletin{Changes: []advice.Finding{closed}})
 	}
 	for voter := range advice.Voter(6) {
 		for _, report := range []advice.Report{
@@ -210,6 +213,7 @@ func TestSurvey(t *testing.T) {
 			{Relay: ids[1], Outcome: advice.Unreachable},
 			{Relay: ids[2], Outcome: advice.Froze},
 			{Relay: ids[3], Outcome: advice.Unreachable}, {Relay: ids[3], Kind: carrier.TLS, Outcome: advice.Worked},
+			{Relay: ids[4], Outcome: advice.Unreachable},
 		} {
 			exits[voter%2].config.Board.Count(network, voter, report)
 		}
@@ -224,13 +228,15 @@ func TestSurvey(t *testing.T) {
 		survey = testkit.Must(operator.New(r.Authority)).Survey(context.Background())
 		return survey.Answered == 2 && strings.Count(survey.String(), " down ") == 2
 	})
-	for i, want := range []string{"ok", "burned", "frozen", "tls-only", "unreported"} {
-		if got := survey.Relays[i]; got.Looks != want || (got.Load.Carriers == 7) != (i < 4) {
+	for i, want := range []string{"ok", "burned", "frozen", "tls-only", "no-quic", "unreported"} {
+		if got := survey.Relays[i]; got.Looks != want || (got.Load.Carriers == 7) != (i < 5) {
 			t.Errorf("relay %d is %+v, want it to look %s", i, got, want)
 		}
 	}
-	if want := "is blocked on 1: 198.51.0.0/16 (quic blocked, tls unknown)"; !strings.Contains(survey.String(), want) {
-		t.Errorf("the survey does not say %q:\n%s", want, survey)
+	for _, tls := range []string{"blocked", "unknown"} {
+		if want := "is blocked on 1: 198.51.0.0/16 (quic blocked, tls " + tls + ")"; !strings.Contains(survey.String(), want) {
+			t.Errorf("the survey does not say %q:\n%s", want, survey)
+		}
 	}
 	if e := survey.Exits; e[0].Load.Sessions != 5 || !e[0].InSync || e[1].Health != "ok" || e[2].Health != "down" {
 		t.Errorf("survey:\n%s", survey)
