@@ -16,6 +16,9 @@ const (
 	// The layout of inet_diag_msg.
 	stateOffset, unreadOffset, uidOffset, inodeOffset, replySize = 1, 56, 64, 68, 72
 
+	typeOffset = 4    // in nlmsghdr
+	maxAnswer  = 1024 // is twice one with a tcp_info
+
 	infoAttribute = 2 // INET_DIAG_INFO
 	loopbackIndex = 1 // in every namespace
 )
@@ -81,12 +84,32 @@ func ask(protocol uint8, source, destination netip.AddrPort, device int, extensi
 
 	request := nl.NewNetlinkRequest(nl.SOCK_DIAG_BY_FAMILY, 0)
 	request.AddRawData(query)
-	replies, err := request.Execute(unix.NETLINK_SOCK_DIAG, nl.SOCK_DIAG_BY_FAMILY)
+	reply := exchange(request.Serialize())
 	// For a connection that is gone, the kernel answers with any listener on its port.
-	if err != nil || len(replies) != 1 || len(replies[0]) < replySize || replies[0][stateOffset] == unix.BPF_TCP_LISTEN {
+	if len(reply) < replySize || reply[stateOffset] == unix.BPF_TCP_LISTEN {
 		return nil
 	}
-	return replies[0]
+	return reply
+}
+
+// exchange returns the body of the kernel's one answer to a request, or nil. Package nl would read it
+// through 64 KB of the caller's stack, which thousands of streams that ask at once cannot afford.
+func exchange(request []byte) []byte {
+	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, unix.NETLINK_SOCK_DIAG)
+	if err != nil {
+		return nil
+	}
+	defer unix.Close(fd)
+	if _, err := unix.Write(fd, request); err != nil {
+		return nil
+	}
+	// The kernel has answered by now.
+	answer := make([]byte, maxAnswer)
+	n, err := unix.Read(fd, answer)
+	if err != nil || n < unix.NLMSG_HDRLEN || binary.NativeEndian.Uint16(answer[typeOffset:]) != nl.SOCK_DIAG_BY_FAMILY {
+		return nil
+	}
+	return answer[unix.NLMSG_HDRLEN:n]
 }
 
 // Attribute returns the value at the end of a path through nested netlink attributes, or nil.

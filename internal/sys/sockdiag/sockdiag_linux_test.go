@@ -5,6 +5,9 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
+	"runtime"
+	"runtime/debug"
+	"sync"
 	"testing"
 
 	"larchway.example/larchway/internal/base/testkit"
@@ -68,5 +71,36 @@ func TestARowThatATableRepeatsIsOneSocket(t *testing.T) {
 	}
 	if got := rows(row, row); len(got) != 2 {
 		t.Errorf("two namespaces have %v", got)
+	}
+}
+
+// Each stream whose program has half-closed asks from a goroutine of its own.
+func TestAskingDoesNotGrowTheCallersStack(t *testing.T) {
+	const askers, mostEach = 200, 32 << 10
+	l := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer l.Close()
+	program := testkit.Must(net.Dial("tcp", l.Addr().String()))
+	defer program.Close()
+	c := testkit.Must(l.Accept())
+	defer c.Close()
+	if _, ok := Peer(c); !ok {
+		t.Skip("this kernel does not tell of sockets")
+	}
+	defer debug.SetGCPercent(debug.SetGCPercent(-1)) // a collection would shrink the stacks
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	var asked sync.WaitGroup
+	for range askers {
+		asked.Add(1)
+		go func() {
+			Peer(c)
+			asked.Done()
+			<-t.Context().Done()
+		}()
+	}
+	asked.Wait()
+	runtime.ReadMemStats(&after)
+	if each := (int64(after.StackInuse) - int64(before.StackInuse)) / askers; each > mostEach {
+		t.Errorf("each stack has grown to %d bytes", each)
 	}
 }
