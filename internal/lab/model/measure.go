@@ -38,7 +38,7 @@ type Result struct {
 // Measure runs a job for d on that many paths, after a warm-up of 3 s. A
 // newcomer has none, and the jobs that end in after-idle have 10 s of silence instead.
 func Measure(spec, job string, paths int, d time.Duration, seed uint64) (Result, error) {
-	w, err := New(spec, seed)
+	w, err := NewWithProxy(spec, seed)
 	if err != nil {
 		return Result{}, err
 	}

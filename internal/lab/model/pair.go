@@ -33,6 +33,7 @@ type Pair struct {
 	conns   []*Conn
 	kind    session.Traits // of the paths that Dial adds
 	kinds   map[session.PathID]session.Traits
+	phone   map[session.PathID]phoneCarrier // nil unless it is a phone
 }
 
 // End is one session core and its driver.
@@ -61,8 +62,18 @@ type End struct {
 	lastAt        time.Duration
 }
 
-// Connect starts a session on that many paths.
-func (w *World) Connect(paths int) *Pair { return w.ConnectBy(session.Unordered, paths) }
+// Connect starts a session on that many paths. They are a phone's tls carriers if the network blocks UDP.
+func (w *World) Connect(paths int) *Pair {
+	if !w.policy.BlockUDP {
+		return w.ConnectBy(session.Unordered, paths)
+	}
+	p := w.ConnectBy(session.Ordered, 0)
+	p.phone = map[session.PathID]phoneCarrier{}
+	for range paths {
+		p.Dial()
+	}
+	return p
+}
 
 // ConnectBy starts a session on that many paths of one kind.
 func (w *World) ConnectBy(kind session.Traits, paths int) *Pair {
@@ -113,6 +124,9 @@ func (p *Pair) DialBy(kind session.Traits) session.PathID {
 	p.dialled++
 	p.kinds[p.dialled] = kind
 	p.flows[p.dialled] = middlebox.FlowKey{Proto: middlebox.UDP, Client: netip.AddrPortFrom(p.address, uint16(p.dialled)), Relay: relay}
+	if p.phone != nil {
+		p.phone[p.dialled] = p.dialTCP(p.dialled)
+	}
 	p.Client.join(p.dialled)
 	p.Client.Flush()
 	return p.dialled
@@ -186,13 +200,20 @@ func (e *End) transmit(p session.Packet, packet []byte) {
 		}
 		peer.Flush()
 	}
-	e.carrier(p.Path)(len(packet)+wrapping, func() {
-		if peer.paused {
-			peer.backlog = append(peer.backlog, arrive)
-		} else {
-			arrive()
-		}
-	})
+	if c := e.pair.phone[p.Path]; c != nil {
+		c.send(e.dir, p, func() { peer.take(arrive) })
+	} else {
+		e.carrier(p.Path)(len(packet)+wrapping, func() { peer.take(arrive) })
+	}
+}
+
+// take handles an arrival, after any pause.
+func (e *End) take(arrive func()) {
+	if e.paused {
+		e.backlog = append(e.backlog, arrive)
+	} else {
+		arrive()
+	}
 }
 
 func (e *End) setTimer() {

@@ -14,6 +14,7 @@ import (
 
 	"larchway.example/larchway/internal/lab/agenda"
 	"larchway.example/larchway/internal/lab/middlebox"
+	"larchway.example/larchway/internal/lab/middlebox/neighbour"
 )
 
 const relayCount = 12
@@ -33,6 +34,7 @@ type World struct {
 	AccountRate int64
 
 	policy      middlebox.Policy
+	proxy       neighbour.Algorithm
 	box         *middlebox.Engine
 	relays      []netip.AddrPort
 	agenda      agenda.Agenda[func()]
@@ -47,6 +49,25 @@ func New(spec string, seed uint64) (*World, error) {
 	if err != nil {
 		return nil, err
 	}
+	return newWorld(policy, seed)
+}
+
+// NewWithProxy is New for a network that may have a TCP proxy. Only the carriers of [World.Connect] meet that.
+func NewWithProxy(spec string, seed uint64) (*World, error) {
+	policy, err := middlebox.Parse(spec)
+	if err != nil {
+		return nil, err
+	}
+	proxy := policy.TCP.Proxy
+	policy.TCP.Proxy = ""
+	w, err := newWorld(policy, seed)
+	if err == nil {
+		w.proxy = proxy
+	}
+	return w, err
+}
+
+func newWorld(policy middlebox.Policy, seed uint64) (*World, error) {
 	if policy.HasTCPBoxes() {
 		return nil, middlebox.ErrNeedsPackets
 	}

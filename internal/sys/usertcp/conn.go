@@ -171,8 +171,12 @@ type Settings struct {
 func (c *Conn) Set(s Settings) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.m.rate, c.m.mss, c.m.anyOrder = cmp.Or(s.Rate, c.m.rate), min(cmp.Or(s.Segment, c.m.MSS), c.m.MSS), s.OutOfOrder
-	c.m.firstRepeats, c.m.laterRepeats = s.FirstRepeats, s.LaterRepeats
+	c.m.set(s)
+}
+
+func (m *machine) set(s Settings) {
+	m.rate, m.mss, m.anyOrder = cmp.Or(s.Rate, m.rate), min(cmp.Or(s.Segment, m.MSS), m.MSS), s.OutOfOrder
+	m.firstRepeats, m.laterRepeats = s.FirstRepeats, s.LaterRepeats
 }
 
 // Info returns a snapshot.

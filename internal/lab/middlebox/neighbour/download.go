@@ -52,6 +52,8 @@ type control interface {
 type Download struct {
 	data, acks Path
 	control    control
+	stream     *stream       // nil if it is endless
+	filledAt   time.Duration // when the window last held a stream back
 
 	now      time.Duration
 	window   float64       // segments
@@ -81,12 +83,14 @@ type segment struct {
 	lost                    bool
 	delivered               int
 	deliveredAt, lastSentAt time.Duration
+	piece                   *piece
 }
 
 // An event is the arrival of a segment, or of its ACK.
 type event struct {
 	at     time.Duration
 	number int
+	piece  *piece
 }
 
 // An ack is what one ACK tells the sender.
@@ -117,26 +121,32 @@ func (d *Download) Next() time.Duration {
 func (d *Download) Step() {
 	switch d.now = d.Next(); {
 	case due(&d.arriving) <= d.now:
-		number := d.arriving.pop().number
+		e := d.arriving.pop()
 		if at, ok := d.acks(d.now, ackSize); ok {
-			d.acking.push(event{at, number})
+			d.acking.push(event{at: at, number: e.number})
 		}
+		d.stream.arrive(e.piece)
 	case due(&d.acking) <= d.now:
 		d.acknowledge(d.acking.pop().number)
 	case d.nextSend() <= d.now:
 		d.send()
 	case !d.probed && !d.recovering:
 		d.probed, d.timerFrom = true, d.now
+		if d.stream.empty() {
+			d.stream.lose(d.inFlight.last().piece)
+		}
 		d.send()
 	default:
 		d.control.congested(d, true)
-		d.inFlight = fifo[segment]{}
+		for d.inFlight.len() > 0 {
+			d.stream.lose(d.inFlight.pop().piece)
+		}
 		d.window, d.timeouts, d.recovering, d.recoverUntil, d.resentUntil = 1, d.timeouts+1, true, d.sent+1, d.sent+1
 	}
 }
 
 func (d *Download) nextSend() time.Duration {
-	if float64(d.inFlight.len()+1) > min(d.window, maxWindow) {
+	if d.stream.empty() || float64(d.inFlight.len()+1) > min(d.window, maxWindow) {
 		return never
 	}
 	return d.sendAt
@@ -159,10 +169,18 @@ func (d *Download) send() {
 	}
 	d.sent++
 	d.sendAt = d.now + d.gap
-	at, ok := d.data(d.now, Segment)
-	d.inFlight.push(segment{d.now, !ok, d.delivered, d.deliveredAt, d.lastSentAt})
+	size, p := Segment, (*piece)(nil)
+	if d.stream != nil {
+		p = d.stream.take()
+		size += p.size - Payload
+	}
+	at, ok := d.data(d.now, size)
+	d.inFlight.push(segment{d.now, !ok, d.delivered, d.deliveredAt, d.lastSentAt, p})
 	if ok {
-		d.arriving.push(event{at, d.sent})
+		d.arriving.push(event{at, d.sent, p})
+	}
+	if float64(d.inFlight.len()+1) > d.window {
+		d.filledAt = d.now
 	}
 }
 
@@ -174,6 +192,7 @@ func (d *Download) acknowledge(number int) {
 			a.acked++
 			continue
 		}
+		d.stream.lose(a.piece)
 		if a.lost++; !d.recovering {
 			d.control.congested(d, false)
 			d.recovering, d.recoverUntil = true, d.sent
@@ -193,7 +212,10 @@ func (d *Download) acknowledge(number int) {
 	d.rttvar += ((d.srtt - a.rtt).Abs() - d.rttvar) / 4
 	d.srtt += (a.rtt - d.srtt) / 8
 	d.timerFrom, d.probed, d.timeouts = d.now, false, 0
-	d.control.acked(d, a)
+	// CUBIC's window grows only while it is in use.
+	if _, cubic := d.control.(*cubic); d.stream == nil || !cubic || d.now-d.filledAt <= a.rtt {
+		d.control.acked(d, a)
+	}
 }
 
 // A fifo is a queue that reuses its room.
@@ -210,6 +232,8 @@ func (q *fifo[T]) push(v T) {
 	}
 	q.items = append(q.items, v)
 }
+
+func (q *fifo[T]) last() T { return q.items[len(q.items)-1] }
 
 func (q *fifo[T]) pop() T {
 	q.head++
