@@ -243,6 +243,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [Five more ways to lose a closed upload](bugs/closed-uploads-and-servers-that-speak.md)
 - [Sessions were given up on evidence that proved nothing](bugs/what-proves-that-a-session-is-over.md)
 - [The offset was too low after a half-close](bugs/a-low-offset-after-a-half-close.md)
+- [Half-closed streams cost the client 25 times the CPU](bugs/half-closed-streams-cost-more.md)
 - [Two loose forms of an HTTP head were mishandled](bugs/loose-http-heads.md)
 - [Under gVisor, no upload was confirmed](bugs/no-counts-under-gvisor.md)
 - [A cut answer to an HTTP/1.0 program had two offsets](bugs/a-false-correction-for-http10.md)
