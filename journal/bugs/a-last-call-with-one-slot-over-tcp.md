@@ -24,7 +24,7 @@ That is worse than the bug, so those clients keep their parked flow and their on
 **Cost.** In a network with both sorts, a quick link that comes back with only TCP must now have a round trip under 0.95 s, where it was 1.15 s.
 
 **Tests.** `TestALastCallGetsPastABlockedCDNWithoutUDP` was seen to fail without the fix, and `TestACDNCostsNoOutageItsParkedFlow` with the part that was undone.
-`TestALastCallReachesACDNThatAloneIsLeft` keeps the opposite case. `TestEachUplinkHasALastTryOfEachSortOfRelay` is expected to fail. The third attempt, below, cured slow and lossy links.
+`TestALastCallReachesACDNThatAloneIsLeft` keeps the opposite case. The third attempt, below, cured slow and lossy links, and [the last section](#two-uplinks-six-ways-and-six-shots) two uplinks.
 
 ## A second attempt: leave UDP to the parked flow
 
@@ -70,7 +70,7 @@ The test of the lossy story, whose seeds are others, loses 8 sessions of 50 at 2
 
 **The cost.** An outage that ends in its last 72 s can wait up to 40 s for the next dial.
 
-**Two uplinks are left as they were.** Four single shots over TCP and two over UDP take all six places. That leaves none for the look, and no shot that a slow uplink could answer, which is what undid the first attempt.
+**Two uplinks were left as they were.** Four single shots over TCP and two over UDP take all six places. That leaves none for the look, and no shot that a slow uplink could answer, which is what undid the first attempt.
 
 ## The third SYN must be heard
 
@@ -88,3 +88,33 @@ These are the sessions that expired on `lossy`.
 
 The first guess, in the fifth column, moved only the plain relay's dial and wasted its third SYN too. That is how the cause was found.
 A network with no CDN, and a client that had no UDP before its outage, never use these slots. A lossy link with a longer round trip was not measured again.
+
+## Two uplinks: six ways and six shots
+
+Two uplinks, each with UDP, a CDN and plain relays, make six ways, and a minute has six places. So the client closes its parked flow 72 s before the deadline and gives each way one shot.
+The first attempt failed on an uplink that came back slow. Since then a shot over UDP has learned to listen for 3.35 s, so what matters is how early it leaves.
+
+We tried three orders. The table has the sessions that expired, of 12: four seeds each of outages of 250, 296 and 300 s. The two figures are for the first uplink coming back alone, and for the second.
+The columns say how long before the deadline the first uplink has its shot over UDP.
+
+| Network | Blocked in the outage | With the parked flow | 2 s | 5.4 s | 4.25 s, as kept |
+|---|---|---|---|---|---|
+| `clean` | the CDN | 0, 0 | 0, 0 | 4, 0 | 0, 0 |
+| | UDP | 0, 12 | 0, 0 | 0, 0 | 0, 0 |
+| | UDP and the CDN | 12, 12 | 4, 0 | 4, 0 | 4, 0 |
+| | UDP and the plain relays | 0, 12 | 0, 4 | 0, 4 | 0, 4 |
+| `clean`, back with a round trip of 2 s | nothing | 4, 0 | 12, 0 | 4, 0 | 0, 0 |
+| `lossy` | the CDN | 0, 0 | 0, 3 | 4, 3 | 0, 0 |
+| | UDP | 9, 12 | 7, 8 | 9, 10 | 9, 9 |
+| | UDP and the CDN | 12, 12 | 10, 12 | 10, 12 | 11, 8 |
+
+The second row was a surprise: the bug needed no blocked CDN. In the run that we traced, a long dial to the CDN had silenced the parked flow until its NAT forgot it. It then took three places, and the second uplink had no try over TCP.
+
+The last column has an order of its own for a lossy link, with the shots over TCP first. With UDP at 3.1 s and the second uplink's at 0.9 s, that uplink lost 10 of 12 lossy sessions with nothing blocked.
+
+**The cost.** With two uplinks and both sorts of relay, an outage that ends in its last 72 s lasts until the last call.
+
+**What is left.** Every expiry of the last column on `clean` is at 300 s. Dials are a second apart, so four fit after the five minutes, and two ways have their shots up to 2 s before.
+At 30% loss one SYN is answered half of the time, and no way has a place for a second. A link that is known to be too slow for a single shot keeps its parked flow and the old slots.
+
+**Tests.** `TestTheLastCallTriesEachSortOfRelayOnEachUplink` fails without the fix. `TestSixLastShotsReachASlowOrLossyUplink` holds what the parked flow did.

@@ -2,9 +2,12 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/fleet"
 )
 
 func TestTheLastCallTriesEachTransportOnEachUplink(t *testing.T) {
@@ -30,4 +33,82 @@ func TestTheLastCallTriesEachTransportOnEachUplink(t *testing.T) {
 			}
 		}
 	}
+}
+
+// A mixedOutage cuts both uplinks of a client that has a third of its relays behind a CDN. Only one comes back.
+type mixedOutage struct {
+	network string
+	lasts   time.Duration
+	back    int    // which uplink
+	set     string // what has changed on the network by then
+	burned  func(fleet.Relay) bool
+}
+
+func behindCDN(r fleet.Relay) bool  { return r.Proxied() }
+func plainRelay(r fleet.Relay) bool { return !r.Proxied() }
+func noRelay(fleet.Relay) bool      { return false }
+
+func (o mixedOutage) play(run *trial) {
+	for i := 0; i < len(run.relays); i += 3 {
+		r := run.relays[i]
+		r.Endpoints, r.Revision = fleet.UsualEndpoints(true), r.Revision+1
+		listed := slices.IndexFunc(run.invite.Relays, func(l fleet.Relay) bool { return l.Addr == r.Addr })
+		run.invite.Relays[listed] = r.Relay
+	}
+	run.signRelays()
+	run.addUplink(false)
+	run.warm(settled)()
+	run.watchStall()
+	run.Run(2 * second)
+	run.begin()
+	run.cutUplink(run.uplinks[o.back], o.lasts)
+	run.cutUplink(run.uplinks[1-o.back], 6*minute)
+	run.Run(100 * second)
+	run.world.censor("set", o.set, 0)
+	for _, r := range run.relays {
+		if o.burned(r.Relay) {
+			run.burn(r.Addr)
+		}
+	}
+	run.end(5 * minute)
+}
+
+func (o mixedOutage) outlast(t *testing.T) {
+	t.Helper()
+	for seed := range uint64(2) {
+		score := must(Row{network: o.network, play: o.play}.Try(seed, false, Options{}))
+		if score.Samples[Expiries][0] > 0 {
+			t.Errorf("the session expired on %s, seed %d, when uplink %d came back after %v with %s", o.network, seed, o.back, o.lasts, o.set)
+		} else if len(score.Broken) > 0 {
+			t.Errorf("seed %d broke %v", seed, score.Broken)
+		}
+	}
+}
+
+func TestTheLastCallTriesEachSortOfRelayOnEachUplink(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	for back := range 2 {
+		for _, lasts := range []time.Duration{250 * second, 297 * second} {
+			mixedOutage{"clean", lasts, back, "block-udp=true", behindCDN}.outlast(t)
+			mixedOutage{"clean", lasts, back, "block-udp=true", plainRelay}.outlast(t)
+		}
+		mixedOutage{"clean", 300 * second, back, "block-udp=true", noRelay}.outlast(t)
+	}
+}
+
+// These are the outages that a parked flow would end.
+func TestSixLastShotsReachASlowOrLossyUplink(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	for back := range 2 {
+		mixedOutage{"clean", 300 * second, back, "rtt=2s", behindCDN}.outlast(t)
+		mixedOutage{"lossy", 300 * second, back, "block-udp=false", behindCDN}.outlast(t)
+	}
+}
+
+// Only four dials fit after the five minutes, and there are six ways. The outage of 297 s above is this test's ceiling.
+func TestEachUplinkReachesEachSortOfRelayAfterFiveWholeMinutes(t *testing.T) {
+	testkit.KnownIssue(t, `the session expired on`, "with two uplinks, a session can expire if UDP and one sort of relay are blocked in an outage of over 297 s")
+	mixedOutage{"clean", 300 * second, 0, "block-udp=true", behindCDN}.outlast(t)
 }

@@ -105,6 +105,22 @@ var (
 // lookBefore is how long before the deadline that look is made.
 const lookBefore = 33 * time.Second
 
+// Two uplinks to a mixed network make six ways, so each has a single shot, and neither a parked flow nor a look
+// has a place. Only four shots fit after the five minutes. The parked flow's uplink has its shot over UDP first,
+// in case it comes back slow. At heavy loss a handshake over TCP needs more time, so those shots come first instead.
+var (
+	sharedMixedCall = []slot{
+		udp(4250*ms, singleShot), udp(900*ms, singleShot).by(1),
+		tcp(3125*ms, singleShot).toCDN(), tcp(2000*ms, singleShot).by(1),
+		tcp(5375*ms, singleShot), tcp(6500*ms, singleShot).by(1).toCDN(),
+	}
+	lossySharedMixedCall = []slot{
+		udp(3125*ms, singleShot), udp(2000*ms, singleShot).by(1),
+		tcp(4250*ms, singleShot).toCDN(), tcp(5375*ms, singleShot).by(1),
+		tcp(9000*ms, singleShot), tcp(11000*ms, singleShot).by(1).toCDN(),
+	}
+)
+
 // mirrorCalls are for a client whose addresses may have moved, and whose link may still be down.
 // The mirror has the first try after the five minutes, and the dials behind it go where it says.
 var mirrorCalls = map[carrier.Transport][]slot{
@@ -165,11 +181,15 @@ func (s *Situation) slots() []slot {
 
 // crowdedCall returns the slots of a mixed network's last call if they leave no place for a parked flow, and otherwise nil.
 func (s *Situation) crowdedCall() []slot {
-	f := s.forecast()
+	f, shared := s.forecast(), len(s.mostRoutes()) > 1
 	switch {
 	case !f.mixed || f.likeliest != carrier.UDP:
-	case len(s.mostRoutes()) > 1:
 	case s.mayHaveMoved() && !s.mirrorAnswers():
+	case shared && s.tooSlowForOneSYN(): // no single shot over TCP could be answered
+	case shared && f.lossy:
+		return lossySharedMixedCall
+	case shared:
+		return sharedMixedCall
 	case f.lossy:
 		return lossyMixedCall
 	case s.tooSlowForOneSYN():
@@ -189,7 +209,8 @@ func (s *Situation) NeedsParkedPlaces() bool {
 // owesLook reports whether the look that stands in for a parked flow is still to come.
 func (s *Situation) owesLook() bool {
 	at := s.aim() - lookBefore
-	return s.crowdedCall() != nil && s.History.last < at && s.Now < at+longDial
+	hasPlace := s.crowdedCall() != nil && len(s.mostRoutes()) < 2
+	return hasPlace && s.History.last < at && s.Now < at+longDial
 }
 
 // mayHaveMoved reports whether all the addresses that may work are cells', and a mirror would name their successors.

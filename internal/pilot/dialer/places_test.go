@@ -143,7 +143,6 @@ func TestACDNDoesNotTakeTheWholeLastCall(t *testing.T) {
 }
 
 func TestEachUplinkHasALastTryOfEachSortOfRelay(t *testing.T) {
-	testkit.KnownIssue(t, `the tries over TCP are`, "with two uplinks, a session can expire if both UDP and a CDN are blocked during its outage")
 	for _, kind := range []carrier.Kind{carrier.QUIC, carrier.TLS} {
 		s := newSituation(1, ways.Advice{}, ways.Advice{})
 		s.Directory.Relays()[0].Endpoints = fleet.UsualEndpoints(true)
