@@ -42,7 +42,7 @@ The API used to take a second `reset` or `revoke_sub` with no key within a minut
 or stays with its writer, and settings and pauses of 40 days come between. It runs 100 histories, or as many as `-histories` says. None of 10,000 ended wrong.
 Of 1,000, at least 20 end wrong if a repeat does not stamp its addition anew, and one if the carry has a single mark for both kinds of writer. Each of those has a test of its own too.
 
-A row with nothing but an expiry that the service extends each month stays at 62 bytes. One that is extended every hour stays at 641.
+A row with nothing but an expiry that the service extends each month stays at 62 bytes. One that is extended every hour stays at 641. [The trail](late-settings.md) has since added to both.
 
 ## What remains
 

@@ -122,8 +122,6 @@ type history struct {
 	lapses   bool      // each expiry that is set is only seconds away
 	payments []*payment
 	story    []string
-
-	folderHasSet bool // since weeks last passed
 }
 
 func (h *history) note(format string, args ...any) {
@@ -216,7 +214,6 @@ func (h *history) set() {
 	writer, f := h.random.IntN(3), fates[h.random.IntN(len(fates))]
 	h.note("writer %d sets the expiry, and %s", writer, f.name)
 	a := h.writers()[writer]
-	h.folderHasSet = h.folderHasSet || a == h.folder
 	if f.asks {
 		h.ask(a)
 	}
@@ -230,12 +227,12 @@ func (h *history) set() {
 	}
 }
 
-// rest lets weeks pass, so that later changes fold the earlier. Each copy of the folder may keep extensions to itself meanwhile.
+// rest lets weeks pass, so that later changes fold the earlier. Each copy of the folder may keep its changes to itself meanwhile.
 func (h *history) rest() {
 	h.repeatAll()
 	h.note("weeks pass")
 	for _, a := range h.writers() {
-		mayKeep := a == h.laptop || a == h.folder && !h.folderHasSet
+		mayKeep := a == h.laptop || a == h.folder
 		if !mayKeep || h.random.IntN(2) == 0 {
 			h.sync(a)
 		}
@@ -243,7 +240,6 @@ func (h *history) rest() {
 	for _, a := range h.shops {
 		h.ask(a)
 	}
-	h.folderHasSet = false
 	time.Sleep(40 * 24 * time.Hour)
 	for _, p := range h.payments {
 		if !p.byShop && (h.folder.Untold() || h.laptop.Untold()) { // it counts from when the exits hear of it, at the latest

@@ -64,9 +64,14 @@ func TestASettingThatComesAMonthLateTakesNoPaidTimeAway(t *testing.T) {
 }
 
 func TestFoldedExtensionsAreAddedToASettingThatComesAMonthLate(t *testing.T) {
-	testkit.KnownIssue(t, `added 1100$`, "a higher expiry that one copy of the folder keeps to itself for a month takes the place of the extensions that have been folded since")
 	if added := addedBesideALateCopy(t, setting(t, 3e9+1000), doNothing); added != 1110 {
 		t.Errorf("a setting 1000 s later and extensions by 10 and 100 s added %d", added)
+	}
+}
+
+func TestASettingThatComesAMonthLateCanShortenAnAccount(t *testing.T) {
+	if added := addedBesideALateCopy(t, setting(t, 3e9-1000), doNothing); added != -890 {
+		t.Errorf("a setting 1000 s earlier and extensions by 10 and 100 s added %d", added)
 	}
 }
 

@@ -36,7 +36,7 @@ func TestAnAdditionGivesNoLimitToAnAccountWhoseLimitWasLifted(t *testing.T) {
 }
 
 func TestARowDoesNotGrowWithItsAdditions(t *testing.T) {
-	for every, most := range map[int64]int{31 * day: 100, day / 24: 1000} {
+	for every, most := range map[int64]int{31 * day: 400, day / 24: 1000} {
 		first := NewCells(expiryCell(0, 3e9))
 		row, late := first, extended(first, Commands, 1, 7)
 		for i := range int64(500) {

@@ -13,7 +13,7 @@ const (
 )
 
 // A carry is the value from which a term's additions start. Old additions are folded into it, and Merge then
-// drops their cells, so that they take little room. Its cell has value, from and tallied, as uvarints.
+// drops their cells, so that they take little room. Its cell has value, from and tallied, as uvarints, and then the trail.
 //
 // Which additions it holds is said by empty cells, which no merge can take back. The service's reach the exits in order,
 // so a mark with the stamp of the last is enough. A copy of the folder can bring one at any time, so each of those leaves a stub.
@@ -25,6 +25,7 @@ type carry struct {
 	from  uint64 // the stamp of the setting on which value rests; additions before that are overruled
 	// tallied has the seconds in each of the fourth release's tallies, as far as they are in value.
 	tallied [2]uint64
+	trail   trail // of the additions that are in value
 }
 
 func carryField(term Field) Field {
@@ -67,12 +68,13 @@ func (s Cells) carries(a Addition) bool {
 func (s Cells) carry(term Field) carry {
 	c, _ := s.Get(carryField(term))
 	k := carry{term: term, stamp: c.Stamp}
-	readUvarints(c.Value, &k.value, &k.from, &k.tallied[Commands], &k.tallied[Service])
+	k.trail = cutUvarints(c.Value, &k.value, &k.from, &k.tallied[Commands], &k.tallied[Service])
 	return k
 }
 
 func (k carry) cells() Cells {
-	return NewCells(Cell{carryField(k.term), k.stamp, uvarints(k.value, k.from, k.tallied[Commands], k.tallied[Service])})
+	value := uvarints(k.value, k.from, k.tallied[Commands], k.tallied[Service])
+	return NewCells(Cell{carryField(k.term), k.stamp, append(value, k.trail...)})
 }
 
 // begun returns the carry for the first addition to a value that was written at a stamp.
@@ -92,11 +94,8 @@ func (s Cells) startOf(term Field) carry {
 	k := s.carry(term)
 	setAt, _, value := s.trace(settingOf(term))
 	if setAt > k.from {
-		set := number(value) * unitOf(term)
-		if setAt < k.stamp { // it came so late that additions after it have been folded, and it must not undo those
-			set = higher(set, k.value)
-		}
-		k.value, k.from = set, setAt
+		// If it came so late that additions after it have been folded, they are made again.
+		k = carry{term: term, stamp: k.stamp, value: number(value) * unitOf(term), from: setAt, tallied: k.tallied}.holding(k.trail.additions(term))
 	}
 	if term != Expires {
 		return k
@@ -104,19 +103,19 @@ func (s Cells) startOf(term Field) carry {
 	for by, known := range k.tallied {
 		stamp, own, _ := s.tally(extenderOf(Writer(by)))
 		if own.added > known && stamp > setAt {
-			k.value = Addition{Term: Expires, Amount: own.added - known, At: secondsAt(stamp)}.onto(k.value)
+			k = k.holding([]Addition{{Term: Expires, Stamp: max(stamp, k.from), Amount: own.added - known, At: secondsAt(stamp)}})
 			k.tallied[by] = own.added
 		}
 	}
 	return k
 }
 
-// higher returns the higher of two limits. Zero stands for no limit.
-func higher(a, b uint64) uint64 {
-	if a == 0 || b == 0 {
-		return 0
-	}
-	return max(a, b)
+// holding returns the carry with some additions in it, but for those that its setting has overruled.
+func (k carry) holding(list []Addition) carry {
+	counted := slices.DeleteFunc(slices.Clone(list), func(a Addition) bool { return a.Stamp < k.from })
+	k.value = k.plus(counted)
+	k.trail = newTrail(append(k.trail.additions(k.term), counted...))
+	return k
 }
 
 // plus returns the value after some additions, which count in the order of their times.
@@ -148,7 +147,7 @@ func foldable(list []Addition, newest Addition) []Addition {
 
 // folding returns the cells that put some additions, in the order of their stamps, into the carry, beside a new one.
 func (k carry) folding(list []Addition, newest Addition) Cells {
-	k.value = k.plus(list)
+	k = k.holding(list)
 	// Of two writers that fold at once, the one that knows of more prevails.
 	k.stamp = min(max(k.stamp, k.from, list[len(list)-1].Stamp)+uint64(len(list)), newest.Stamp)
 	cells := k.cells()

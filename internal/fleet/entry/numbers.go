@@ -27,10 +27,17 @@ func uvarints(numbers ...uint64) (value []byte) {
 
 // readUvarints takes those that are missing for zero, and reports whether none is.
 func readUvarints(value []byte, into ...*uint64) bool {
-	var n int
+	last := len(into) - 1
+	rest := cutUvarints(value, into[:last]...)
+	return len(cutUvarints(rest, into[last])) < len(rest)
+}
+
+// cutUvarints is like readUvarints, but returns what follows them.
+func cutUvarints(value []byte, into ...*uint64) (rest []byte) {
 	for _, number := range into {
+		var n int
 		*number, n = binary.Uvarint(value)
 		value = value[max(n, 0):]
 	}
-	return n > 0
+	return value
 }
