@@ -63,7 +63,7 @@ func (s *server) routes() map[string]func(*call) (any, error) {
 		"DELETE /api/users/expired":            s.removeExpired,
 		"GET /api/user/{username}/usage":       s.usage,
 		"PUT /api/user/{username}/set-owner":   s.setOwner,
-		"GET /api/inbounds":                    func(*call) (any, error) { return struct{}{}, nil },
+		"GET /api/inbounds":                    listInbounds,
 		"GET /api/system":                      s.system,
 		"GET /api/users":                       s.list,
 		"POST /api/user":                       s.create,
@@ -208,7 +208,7 @@ func (s *server) refresh(ctx context.Context) error {
 	return err
 }
 
-// decode ignores fields that it does not know, since bots send Marzban's protocols and inbounds.
+// decode ignores fields that it does not know, as Marzban does, since bots send back whole answers.
 func (c *call) decode(into any) error {
 	if err := json.Unmarshal(c.body, into); err != nil {
 		return fmt.Errorf("the body is not the JSON that this call takes: %w", err)

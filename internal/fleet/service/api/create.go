@@ -70,6 +70,7 @@ func (c *change) enrol(r *authority.Registrar, _ []authority.User) (u authority.
 	if err != nil {
 		return u, err
 	}
+	c.chooseFirst(u)
 	return u, c.edited(details{IssuedHere: true, AnyCase: true, Owner: c.owner}).store(r, u)
 }
 

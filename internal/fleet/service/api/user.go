@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -45,10 +46,10 @@ type User struct {
 	Links           []string `json:"links"`
 	SubscriptionURL string   `json:"subscription_url"`
 
-	// Marzban's clients need these to be there.
-	Proxies          struct{} `json:"proxies"`
-	Inbounds         struct{} `json:"inbounds"`
-	ExcludedInbounds struct{} `json:"excluded_inbounds"`
+	// See protocols.go for these.
+	Proxies          map[string]proxy    `json:"proxies"`
+	Inbounds         map[string][]string `json:"inbounds"`
+	ExcludedInbounds map[string][]string `json:"excluded_inbounds"`
 
 	// These are always null.
 	SubUpdatedAt     *time.Time `json:"sub_updated_at"`
@@ -80,6 +81,8 @@ type details struct {
 	// AnyCase says that its name was free in every spelling when it was issued.
 	AnyCase bool   `json:"c,omitempty"`
 	Owner   string `json:"o,omitempty"` // an admin's name
+	// Protocols is an encoded choice, so that details can be compared.
+	Protocols string `json:"p,omitempty"`
 }
 
 func detailsOf(r *authority.Registrar, u authority.User) (d details) {
@@ -134,6 +137,7 @@ func Describe(r *authority.Registrar, u authority.User) *User {
 		RateKbit: orNull(uint64(u.RateKbit)), CreatedAt: u.Created().Truncate(time.Second), Links: []string{},
 		Admin: adminNamed(d.Owner), account: u, details: d,
 	}
+	choiceOf(d, u).showIn(out)
 	if u.QuotaIsTotal {
 		out.Strategy = total
 	}
@@ -142,6 +146,9 @@ func Describe(r *authority.Registrar, u authority.User) *User {
 	}
 	return out
 }
+
+// IsServed reports whether its status lets the account's links work.
+func (u *User) IsServed() bool { return u.Status == active || u.Status == onHold }
 
 // statusAt is an account's state in Marzban's words, given the bytes that count against its quota.
 func statusAt(now time.Time, u authority.User, d details, used uint64) string {
@@ -204,6 +211,10 @@ type change struct {
 
 	NextPlan map[string]any `json:"next_plan"`
 
+	Proxies   map[string]proxy    `json:"proxies"`
+	Inbounds  map[string][]string `json:"inbounds"`
+	protocols string              // what those two make of the account's; empty if they change nothing
+
 	// These two are only for a new account.
 	AutoDeleteDays *float64 `json:"auto_delete_in_days"`
 	owner          string
@@ -229,7 +240,7 @@ func (c *change) check() error {
 	case len(c.NextPlan) > 0:
 		return errors.New("next_plan is not offered; use extend")
 	}
-	return nil
+	return c.checkProtocols()
 }
 
 func setFrom[T any](field, given *T) {
@@ -267,6 +278,8 @@ func (c *change) apply(r *authority.Registrar, u authority.User) error {
 	}
 	if err := c.check(); err != nil {
 		return err
+	} else if err := c.chooseAgain(u, detailsOf(r, u)); err != nil {
+		return err
 	} else if err := r.Amend([]authority.User{u}, c.edit); err != nil {
 		return err
 	}
@@ -282,6 +295,7 @@ func (c *change) applyDetails(r *authority.Registrar, u authority.User) error {
 
 func (c *change) edited(d details) details {
 	d.Hold = c.editedHold(d.Hold)
+	d.Protocols = cmp.Or(c.protocols, d.Protocols)
 	setFrom(&d.Note, c.Note)
 	if setFrom(&d.Limit, (*uint64)(c.DataLimit)); d.Limit%1e6 == 0 {
 		d.Limit = 0
