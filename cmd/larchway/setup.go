@@ -316,26 +316,43 @@ func (r *setupRun) awaitNodes(cmd *cobra.Command) error {
 // invite passes over an account that the operator has not asked for by name, if it has ended or an upgrade would have to make it.
 func (r *setupRun) invite(cmd *cobra.Command) (invited bool, _ error) {
 	issue, hindrance := userAddCommand(), ""
+	staysUnserved := false // one that is missing or revoked is made anew
 	err := inFolder(cmd, func(_ *cobra.Command, a *authority.Authority) error {
 		users, err := a.FindUsers(r.account)
 		if err != nil {
 			setIf(r.upgrade, &hindrance, "missing")
 			return nil //nolint:nilerr // "user add" fails in turn, unless it is only missing
 		}
-		if state, _ := stateAndExpiry(users[0]); state != "active" {
-			hindrance = state
+		describe, err := describer(cmd, a, users[:1])
+		if err != nil {
+			return err
+		}
+		if account := describe(users[0]); !account.IsServed() {
+			hindrance = stateText(account)
 		}
 		setIf(!users[0].Revoked, &issue, userInviteCommand())
+		staysUnserved = hindrance != "" && !users[0].Revoked
 		return nil
 	})
 	if err != nil {
 		return false, err
 	} else if hindrance != "" && !r.named {
-		fmt.Fprintf(cmd.ErrOrStderr(), "\nThere is no invite, since the account %q is %s. ", r.account, hindrance)
+		fmt.Fprintf(cmd.ErrOrStderr(), "\nThere is no invite, since %s. ", r.describeHindrance(hindrance))
 		return false, nil
 	}
 	err = r.call(cmd, issue, "--qr", "--name", r.account)
+	if err == nil && staysUnserved {
+		fmt.Fprintf(cmd.ErrOrStderr(), "\nWarning: this invite does not work at present, since %s.\n", r.describeHindrance(hindrance))
+	}
 	return err == nil, err
+}
+
+func (r *setupRun) describeHindrance(state string) string {
+	text := fmt.Sprintf("the account %q is %s", r.account, state)
+	if state == "limited" {
+		text += `: it has spent its quota, which "larchway user reset" gives back`
+	}
+	return text
 }
 
 func (r *setupRun) report(cmd *cobra.Command, invited bool) error {

@@ -47,7 +47,10 @@ func newWorld(t *testing.T) *world {
 	testkit.Check(t, w.desk.IP("link set lo up\naddr add %s dev lo\n", site))
 	testkit.Check(t, w.desk.Sysctl("net/ipv4/ip_forward=1"))
 	testkit.Check(t, w.desk.Do(func() error {
-		server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, r.RemoteAddr) })}
+		pages := http.NewServeMux()
+		pages.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, r.RemoteAddr) })
+		pages.HandleFunc("/large", func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(make([]byte, 2e6)) })
+		server := &http.Server{Handler: pages}
 		ln := testkit.Must(net.Listen("tcp", site+":80"))
 		go func() { _ = server.Serve(ln) }()
 		t.Cleanup(func() { server.Close() })
@@ -273,6 +276,28 @@ func TestAFirstAccountThatHasEndedNeitherFailsARunNorReturns(t *testing.T) {
 	w.refuses("--name first ada@"+first, "the server is set up, but there is no invite")
 	w.must(bedtest.Binary(t), "user", "revoke", net, "--name", "first")
 	expectNoInvite("ada@"+first, "revoked")
+}
+
+func TestSetupSaysThatAnAccountHasSpentItsQuota(t *testing.T) {
+	w := newWorld(t)
+	w.addServer(1, false)
+	w.setUp("ada@" + first)
+	net := filepath.Join(w.folder, "larchway-net")
+	w.must(bedtest.Binary(t), "user", "set", net, "--name", "first", "--quota", "1MB")
+	link, _ := w.setUp("ada@" + first)
+	w.connect(link)
+	w.fetch()
+	_, _, _ = w.run("curl", "-so", os.DevNull, "-m", "10", "--noproxy", "", "--proxy", "socks5://127.0.0.1:1080", site+"/large") // the quota may cut it
+	testkit.Eventually(t, "the end of the quota", func() bool {
+		use, _ := w.must(bedtest.Binary(t), "user", "usage", net, "--json")
+		return strings.Contains(use, `"limited"`)
+	})
+	if link, said := w.setUp("ada@" + first); link != "" || !strings.Contains(said, "has spent its quota") {
+		t.Errorf("it prints %q, or does not name the cause", link)
+	}
+	if link, said := w.setUp("--name first ada@" + first); link == "" || !strings.Contains(said, "does not work at present") {
+		t.Errorf("for a named account, it prints %q, or does not warn", link)
+	}
 }
 
 func TestAnOperatorWhoLogsInOverAPrivateLinkIsAdmittedByTheExits(t *testing.T) {
