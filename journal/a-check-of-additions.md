@@ -23,7 +23,7 @@ One wrong answer was new. After a `data_limit` of 1,500,000, `user set --quota 2
 The service keeps its mark, since a bot may top up hundreds of times a day. It no longer folds while half of the exits fail it, so two databases that are apart drop nothing.
 A fold in the seconds between their meeting and its hearing the other half could still drop one. That was reasoned, and not run.
 
-The random histories had never let a *setting* come that late, and one that did threw away every folded extension. It can now only raise the carry. Adding to it just the later extensions would need their amounts, so that stays open.
+The random histories had never let a *setting* come that late, and one that did threw away every folded extension. It was then allowed only to raise the carry. Adding to it just the later extensions needs their amounts, which the carry [now keeps](late-settings.md).
 The histories now have a second copy of the folder and top-ups, and a third of them let the account lapse. None of 10,000 ended wrong.
 
 ## Two payments with no key
@@ -31,6 +31,11 @@ The histories now have a second copy of the folder and top-ups, and a third of t
 Two failed payments and a sync are the same commands as a failure, its failed repeat and a sync, so no rule gets both right. Counting every run would double each repeat.
 Storing nothing when no exit answers would lose the payment of whoever follows the fourth release's manual and only syncs. They therefore still count once.
 But the second run no longer ends by saying only that the folder is up to date. Its error says that it stored no extension, and `fleet sync` names the account and the number of runs.
+
+A second look weighed refusing a run with no key while a like one is unfinished. The fourth release's manual tells scripts to repeat exactly that run, so each would fail for good. A sync that fails over the doubt would break them too.
+The look did find that the advice itself could double a payment. The second run said to pay again under a key, and the sync then said to make "each of the others" as well.
+Now the first failure says how a repeat will be read. Each later run suggests a key that is made of the attempt's name and the run's number, and whichever command finishes the extension prints a whole line for each run, with those same keys.
+A repeat that succeeded used not to say how many runs had come before it.
 
 ## The changed tests
 

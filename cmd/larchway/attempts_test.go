@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -115,6 +116,27 @@ func TestNoPaymentThatFailsWithNoKeyIsDroppedUnsaid(t *testing.T) {
 	d.contains("after it", d.run("user list"), "2090-01-31")
 	d.run(extension)
 	d.contains("after the second payment", d.run("user list"), "2090-03-02")
+}
+
+func TestTheAdviceOnPaymentsWithNoKeyCountsEachOnce(t *testing.T) {
+	const extension = "user set --name ada --extend 30d"
+	for finish, want := range map[string]string{"fleet sync": "2090-04-01", extension: "2090-05-01"} {
+		t.Run(finish, func(t *testing.T) {
+			d := newDeskWithItsExitDown(t)
+			d.refuses(extension, "For another payment, add --key")
+			d.refuses(extension, "-run-2")
+			d.refuses(extension, "-run-3")
+			d.startExit("e1")
+			d.run(finish)
+			lines := regexp.MustCompile(`(?m)^ +larchway user set net (.*-run-\d)$`).FindAllStringSubmatch(d.said, -1)
+			for range 2 { // as after both a run's error and the closing warning
+				for _, line := range lines {
+					d.run("user set " + line[1])
+				}
+			}
+			d.contains("after the lines that it gave", d.run("user list"), want)
+		})
+	}
 }
 
 func TestAKeyIsKnownToAFolderThatIsRestored(t *testing.T) {

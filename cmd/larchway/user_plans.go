@@ -45,31 +45,51 @@ func (c accountCommand) changing(ask errand, change func(*authority.Authority, [
 type extension struct {
 	period, key string
 	attempts    authority.Attempts
-	isRepeat    bool // it has no key, and has found that an earlier command made it
+
+	// With no key, these say what the command has done.
+	isMade  bool
+	repeats []authority.Repeat // has one if an earlier command had made it
 }
 
-// explaining has a repeat that fails say that it has stored no extension of its own, so that a second payment is not taken to be safe.
+// explaining has an extension with no key say what to type next, since nothing else tells a repeat from another payment.
 func (e *extension) explaining(cmd *cobra.Command) *cobra.Command {
 	run := cmd.RunE
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		err := run(cmd, args)
-		if err != nil && e.isRepeat {
-			return fmt.Errorf("this run was taken for a repeat, and has stored no second extension; another payment needs a --key of its own. As for the first: %w", err)
+		switch {
+		case err == nil:
+			reportRepeats(cmd, e.repeats)
+			return nil
+		case !e.isMade:
+			return err
+		case len(e.repeats) > 0:
+			return fmt.Errorf("this run was taken for a repeat, and has stored no second extension. If it is another payment, run it again with --key %s. As for the first: %w",
+				e.repeats[0].KeyFor(e.repeats[0].Runs), err)
+		default:
+			return fmt.Errorf("%w\nThe same command will be taken for a repeat of this extension. For another payment, add --key and a name for that payment", err)
 		}
-		return err
 	}
 	return cmd
 }
 
-// reportRepeats names the extensions that failed more than once, and that "fleet sync" has finished.
+// reportRepeats names the extensions that were run more than once and are now finished, and what to type if the runs were different payments.
 func reportRepeats(cmd *cobra.Command, repeats []authority.Repeat) {
+	const mostRuns = 10 // a script may have tried for hours
+	w := cmd.ErrOrStderr()
 	for _, r := range repeats {
-		whose := fmt.Sprintf("%q", r.Name)
+		whose, accounts := fmt.Sprintf("%q", r.Name), "--name "+shellWord(r.Name)
 		if r.Accounts > 1 {
 			whose += fmt.Sprintf(" and %d more", r.Accounts-1)
+			accounts = "--names-file FILE"
 		}
-		fmt.Fprintf(cmd.ErrOrStderr(), "Warning: the extension of %s by %s was run %d times with no key, and counts once. "+
-			"If those runs were different payments, make each of the others now.\n", whose, r.Period, r.Runs)
+		fmt.Fprintf(w, "Warning: the extension of %s by %s was run %d times with no key, and counts once. If that was one payment, do nothing. "+
+			"For each later run that was another, and that you have not since made with a key of your own, type its line:\n", whose, r.Period, r.Runs)
+		for run := 2; run <= min(r.Runs, mostRuns); run++ {
+			fmt.Fprintf(w, "    larchway user set %s %s --extend %s --key %s\n", shellWord(cmd.Flags().Arg(0)), accounts, shellWord(r.Period), r.KeyFor(run))
+		}
+		if r.Runs > mostRuns {
+			fmt.Fprintf(w, "    and so on, up to --key %s\n", r.KeyFor(r.Runs))
+		}
 	}
 }
 
@@ -103,15 +123,17 @@ func (e *extension) apply(cmd *cobra.Command, a *authority.Authority, users []au
 
 func (e *extension) applyWithNoKey(cmd *cobra.Command, a *authority.Authority, users []authority.User) error {
 	extended, err := a.ExtendOnce(&e.attempts, e.period, users)
-	e.isRepeat = err == nil && extended < len(users)
+	e.isMade = err == nil
+	if err != nil || extended == len(users) {
+		return err
+	}
 	const finishes = "An earlier command made this extension and did not finish. This one finishes it, and"
-	switch {
-	case !e.isRepeat:
-	case extended == 0:
-		fmt.Fprintln(cmd.ErrOrStderr(), finishes, "adds no more time. If this is another payment, run it again with a --key of its own.")
-	default:
+	if extended == 0 {
+		fmt.Fprintln(cmd.ErrOrStderr(), finishes, "adds no more time.")
+	} else {
 		fmt.Fprintf(cmd.ErrOrStderr(), "%s adds time only to the %d account(s) whose expiry has been set since.\n", finishes, extended)
 	}
+	e.repeats, err = a.Repeats(&e.attempts)
 	return err
 }
 

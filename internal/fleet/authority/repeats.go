@@ -2,8 +2,10 @@ package authority
 
 import (
 	"encoding/json"
+	"fmt"
 	"maps"
 	"path/filepath"
+	"strings"
 
 	"larchway.example/larchway/internal/fleet/logdb"
 )
@@ -17,6 +19,14 @@ type Repeat struct {
 	Name     string // of the first account
 	Accounts int
 	Runs     int
+
+	attempt string
+}
+
+// KeyFor returns the key under which to make a run that was a payment of its own. It is the same whichever command suggests it, so that payment counts once.
+func (r Repeat) KeyFor(run int) string {
+	const enough = 8 // of the name's random characters
+	return fmt.Sprintf("%s-run-%d", strings.ToLower(r.attempt[max(len(r.attempt)-enough, 0):]), run)
 }
 
 func notedRepeats(tx *logdb.Tx) map[string]Repeat {
@@ -41,7 +51,9 @@ func (a *Authority) Repeats(at *Attempts) (repeats []Repeat, _ error) {
 	err := a.view(func(tx *logdb.Tx) error {
 		noted := notedRepeats(tx)
 		for _, lock := range at.locks {
-			if repeat, ok := noted[filepath.Base(lock.Path())]; ok {
+			name := filepath.Base(lock.Path())
+			if repeat, ok := noted[name]; ok {
+				repeat.attempt = name
 				repeats = append(repeats, repeat)
 			}
 		}
