@@ -162,6 +162,8 @@ An entry is *current* if no later one overturns its decision or finding. Otherwi
 | [Commands beside the service](commands-beside-the-service.md) | What an independent check found, and how two writers keep from losing names and extensions | Partly replaced by [Additions](additions.md) |
 | [Additions](additions.md) | Storing each extension under its key, and deriving the expiry | Current |
 | [A check of additions](a-check-of-additions.md) | Extensions that come late, payments with no key, and a review of changed tests | Current |
+| [Late settings](late-settings.md) | Putting a setting among extensions that have been folded | Current |
+| [Proxies and inbounds](proxies-and-inbounds.md) | What the API keeps and refuses of Marzban's protocols | Current |
 | [Signed settings](signed-settings.md) | Nodes that follow the authority, and a firewall on the exit's own sockets | Current |
 | [The operator in their own tunnel](the-operator-in-the-tunnel.md) | A pass in the TLS hello, which opens only the control ports | Current |
 | [One key less](one-key-less.md) | Dropping the gossip key, and waiting for exits' disks | Current |
