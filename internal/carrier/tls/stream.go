@@ -61,12 +61,16 @@ var bundles = sync.Pool{New: func() any { return &bundle{data: make([]byte, 0, m
 
 // pools is what the carriers of a relay, or of a client, share among their peers' addresses.
 type pools struct {
-	bundles, adoptions *share.Quota[netip.Prefix]
+	bundles, adoptions, unacked *share.Quota[netip.Prefix]
 }
 
 func newPools(registry *share.Registry) pools {
-	p := pools{share.NewQuota[netip.Prefix]("tls_send_queues", sharedQueue), share.NewQuota[netip.Prefix]("user_space_tcp", maxAdopted)}
-	registry.Add(p.bundles, p.adoptions)
+	p := pools{
+		bundles:   share.NewQuota[netip.Prefix]("tls_send_queues", sharedQueue),
+		adoptions: share.NewQuota[netip.Prefix]("user_space_tcp", maxAdopted),
+		unacked:   share.NewQuota[netip.Prefix]("user_space_tcp_bytes", sharedUnacked),
+	}
+	registry.Add(p.bundles, p.adoptions, p.unacked)
 	return p
 }
 
@@ -85,6 +89,7 @@ type stream struct {
 	padding carrier.Buckets
 	pools   pools
 	peer    netip.Prefix
+	unacked unackedShare
 
 	mu      sync.Mutex
 	queue   []*bundle // not empty only while a goroutine is writing
@@ -102,6 +107,7 @@ type stream struct {
 
 func newStream(s *socket, padding carrier.Padding, p pools) *stream {
 	c := &stream{socket: s, padding: padding.Draw(), pools: p, peer: s.source()}
+	c.unacked.quota, c.unacked.peer = p.unacked, c.peer
 	c.governor.seed, c.governor.epoch = seedOf(c.peer), time.Duration(time.Now().UnixNano())-clock()
 	return c
 }
@@ -192,6 +198,7 @@ func (s *stream) discard() {
 
 // read delivers each bundle's messages until the stream fails, and then closes it.
 func (s *stream) read(deliver func([]carrier.Message)) error {
+	defer s.unacked.close()
 	defer s.socket.Close()
 	var msgs []carrier.Message
 	return s.framing.read(func(bundle []byte) (err error) {

@@ -34,7 +34,7 @@ type writer struct {
 func (s *stream) write() {
 	for b := s.dequeue(); b != nil; b = s.dequeue() {
 		err := s.orderSegments(b)
-		if err == nil {
+		if err == nil && s.hasRoom(b) {
 			err = s.writeBundle(b)
 		}
 		s.release(b)

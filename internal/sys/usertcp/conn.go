@@ -186,6 +186,13 @@ func (c *Conn) Info() Info {
 	return c.m.snapshot()
 }
 
+// Held returns how many bytes are kept until the peer has acknowledged them.
+func (c *Conn) Held() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.m.buffer)
+}
+
 // Close sends a FIN after what was written, and resets the connection if it has
 // not ended after linger. It does not wait.
 func (c *Conn) Close() error {
