@@ -69,6 +69,10 @@ type cell struct {
 	// relay. If most did, singledOut says that the block is of this address and not of the kind.
 	contrasts  voters
 	singledOut bool
+	// excused says that this block has turned out to be the relay's own closed port.
+	excused bool
+
+	heardAt time.Duration // when a carrier last joined or spoke
 
 	census census
 }
@@ -93,6 +97,7 @@ func (c *cell) hasWorked() bool { return c.trials[Worked] != panel{} }
 
 // review returns the verdict, once the carriers have been counted.
 func (c *cell) review(now time.Duration) Verdict {
+	c.heardAt = max(c.heardAt, c.census.lastHeard)
 	complaints, heard := c.complaints.count(), c.census.heard.count()
 	// Complaints age sooner than an idle carrier's silence counts. A block ends only when somebody gets through.
 	refuted := heard > 0 && successWeight*heard >= complaints && (now >= c.blockedUntil || c.census.lastHeard > c.blockedAt)
@@ -101,7 +106,7 @@ func (c *cell) review(now time.Duration) Verdict {
 		c.blockedUntil, c.singledOut = 0, false
 	case complaints >= minComplaints || complaints > 0 && c.lostOne:
 		if now >= c.blockedUntil {
-			c.blockedAt = now
+			c.blockedAt, c.excused = now, false
 		}
 		c.blockedUntil, c.singledOut = now+blockMemory, 2*c.contrasts.count() > complaints
 	}

@@ -19,7 +19,7 @@ func (p *posting) fields() []any {
 }
 
 func (c *cell) fields() []any {
-	return []any{&c.trials, &c.trialsAged, &c.streak, &c.complaints, &c.complaintsAged, &c.blockedAt, &c.blockedUntil, &c.lostOne, &c.contrasts, &c.singledOut}
+	return []any{&c.trials, &c.trialsAged, &c.streak, &c.complaints, &c.complaintsAged, &c.blockedAt, &c.blockedUntil, &c.lostOne, &c.contrasts, &c.singledOut, &c.excused, &c.heardAt}
 }
 
 func (w *witness) fields() []any {
@@ -30,7 +30,7 @@ func (w *witness) fields() []any {
 }
 
 func (s *start) fields() []any {
-	return []any{&s.restarted, &s.unsure, &s.freshUntil, &s.triedBy, &s.joined, &s.onTrial}
+	return []any{&s.restarted, &s.unsure, &s.freshUntil, &s.triedBy, &s.port.joined, &s.port.onTrial, &s.port.trialEnds, &s.port.heardAt, &s.port.closed}
 }
 
 func (e *evidence) fields() []any { return []any{&e.cells, &e.voted, &e.exit} }

@@ -78,6 +78,7 @@ func TestASmallRelayKnowsThatItIsBurnedUntilItIsReached(t *testing.T) {
 	for _, h := range holders {
 		c.say(h, Unreachable)
 	}
+	c.complain(here, carrier.TLS, len(holders))
 	for end := c.now + time.Hour; c.now < end; {
 		if c.pass(ReviewEvery); !c.tally.Burned() {
 			t.Fatalf("at %v it has forgotten", c.now)

@@ -1,16 +1,10 @@
 package advice
 
-import (
-	"time"
-
-	"larchway.example/larchway/internal/carrier"
-)
+import "time"
 
 const (
 	// untried is how long a new address has to be reached by anybody.
 	untried = time.Minute
-	// trialTime is how long those who could not reach it over UDP have to try TCP.
-	trialTime = 40 * time.Second
 	// freshFor is long enough for a relay that has one trunk to have them all.
 	freshFor = 20 * time.Second
 )
@@ -23,25 +17,7 @@ type start struct {
 	unsure     bool
 	freshUntil time.Duration
 	triedBy    time.Duration // when an address that nobody has reached can count as burned
-	// joined has the kinds by which some client has come to this address.
-	joined [carrier.NumKinds]bool
-	// onTrial says that clients have been left to try TCP.
-	onTrial bool
-}
-
-// mayBeClosed reports whether a kind's failures could be those of a UDP port that the relay's own provider has closed.
-func (s *start) mayBeClosed(kind carrier.Kind) bool {
-	return kind.Transport() == carrier.UDP && !s.joined[kind]
-}
-
-// isClosed reports whether they are, since the address has been reached in another way.
-func (s *start) isClosed(kind carrier.Kind) bool { return s.mayBeClosed(kind) && s.joined[carrier.TLS] }
-
-// beginTrial puts off the verdict on an address that nobody has reached, the first time that there could be one.
-func (s *start) beginTrial(now time.Duration) {
-	if !s.onTrial {
-		s.onTrial, s.triedBy = true, max(s.triedBy, now+trialTime)
-	}
+	port       udpPort
 }
 
 // Restarted tells that the relay ran at this address before, and has dropped all its carriers.
@@ -56,6 +32,6 @@ func (t *Tally) Unheard(now time.Duration) { t.start.freshUntil = now + freshFor
 // complained announces a restart, if the first word of any client is a complaint, and leaves time for the dials.
 func (s *start) complained(now time.Duration) {
 	if s.unsure {
-		*s = start{restarted: true, freshUntil: now + freshFor, triedBy: now + untried, joined: s.joined}
+		*s = start{restarted: true, freshUntil: now + freshFor, triedBy: now + untried, port: s.port}
 	}
 }

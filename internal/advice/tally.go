@@ -83,19 +83,26 @@ func (e *evidence) any(match func(*cell) bool) bool {
 
 // review returns the verdicts, whether the network blocks this address in
 // particular, and how many users that has cost.
-func (e *evidence) review(now time.Duration, s *start) (kinds Verdicts, lost int, singledOut bool) {
+func (e *evidence) review(now time.Duration, port *udpPort) (kinds Verdicts, lost int, singledOut bool) {
+	for kind := range carrier.Kinds() {
+		kinds[kind] = e.cells[kind].review(now)
+	}
 	// A censor's lists hold addresses, so a kind that few have tried fares as another does.
-	// But a closed port says nothing of the others, and clients try those only if they are not warned.
+	// But a closed port says nothing of the others, and clients try those only if they are unrated.
 	var others Verdict
 	for kind := range carrier.Kinds() {
 		c := &e.cells[kind]
-		kinds[kind] = c.review(now)
-		blocked := kinds[kind] == Blocked && c.singledOut && !s.isClosed(kind)
-		if blocked {
+		switch {
+		case kinds[kind] == Freezes:
+			others = cmp.Or(others, Freezes)
+		case kinds[kind] != Blocked || !c.singledOut:
+		case kind.Transport() == carrier.UDP && port.explains(now, kind, c, &e.cells[carrier.TLS]):
+			if kinds[carrier.TLS] == Works && port.awaitsDials(now) {
+				kinds[carrier.TLS] = Unknown // its successes may be old, or those of the censor's own accounts
+			}
+		default:
 			lost, singledOut = lost+c.census.lost(), true
-		}
-		if kinds[kind] == Freezes || blocked && !s.mayBeClosed(kind) {
-			others = cmp.Or(others, kinds[kind])
+			others = cmp.Or(others, Blocked)
 		}
 		c.census = census{}
 	}
@@ -145,8 +152,11 @@ func (t *Tally) Vote(now time.Duration, exit uint16, id carrier.ID, v Vote) {
 	w := t.carriers[id]
 	if w != nil && (v.Outcome == Joined && w.exit == 0 || w.exit == unnamed) {
 		w.joinedAt, w.juror, t.start.unsure = now, v.Juror, false
-		t.start.joined[id.Kind()] = true
 		w.exit, w.voter, w.network = exit, v.Voter, cmp.Or(w.network, v.Network)
+		t.start.port.heard(now, id.Kind())
+		if e := t.networks[w.network]; e != nil {
+			e.cells[id.Kind()].heardAt = now // the carrier may end before the next review
+		}
 	}
 	own := w != nil && w.exit != 0 && w.voter == v.Voter && w.network != 0 && id.Kind() == v.Kind
 	if v.Outcome == Worked && own {
@@ -209,7 +219,7 @@ func (t *Tally) Review(now time.Duration) *Bulletin {
 	users, reached := t.reviewCarriers(now)
 	lost, singledOut := 0, false
 	for n, e := range t.active {
-		kinds, lostHere, singledOutHere := e.review(now, &t.start)
+		kinds, lostHere, singledOutHere := e.review(now, &t.start.port)
 		lost, singledOut = lost+lostHere, singledOut || singledOutHere
 		if t.find(n, kinds); !e.any(func(c *cell) bool { return !c.empty(now) }) {
 			t.forget(n)
@@ -217,9 +227,7 @@ func (t *Tally) Review(now time.Duration) *Bulletin {
 			delete(t.active, n)
 		}
 	}
-	if singledOut {
-		t.start.beginTrial(now)
-	}
+	t.start.port.endReview(now)
 	t.burned = lost > 0 && burnedShare*lost >= users || !reached && (t.burned || singledOut && now >= t.start.triedBy)
 	if len(t.changes) == 0 && now < t.sent+bulletinEvery {
 		return nil
@@ -249,7 +257,8 @@ func (t *Tally) reviewCarriers(now time.Duration) (users int, reached bool) {
 		if w.review(now); w.exit == 0 || now-w.heardAt > userMemory {
 			continue
 		}
-		reached, t.start.joined[id.Kind()] = true, true
+		reached = true
+		t.start.port.heard(w.heardAt, id.Kind())
 		if w.outlived && w.claimed && !w.counted {
 			w.counted = true
 			t.cell(now, w.exit, w.network, id.Kind()).trial(w.voter, w.juror, Worked)

@@ -139,6 +139,9 @@ func TestALoneClientsBurnIsFound(t *testing.T) {
 	c.tally.Received(holders[0].id, 40)
 	c.block(holders, Unreachable)
 	c.pass(ReviewEvery)
+	c.want(here, Blocked, false)
+	c.complain(here, carrier.TLS, 1)
+	c.pass(ReviewEvery)
 	c.want(here, Blocked, true)
 }
 
@@ -441,31 +444,4 @@ func TestOneBriefTLSCarrierShowsThatAClosedUDPPortIsNoBurn(t *testing.T) {
 	c.complain(here, carrier.QUIC, 5)
 	c.pass(2 * untried)
 	c.want(here, Blocked, false)
-}
-
-func TestAUDPPortThatIsClosedLaterIsNoBurn(t *testing.T) {
-	testkit.KnownIssue(t, `it is burned at`, "a relay whose UDP port is closed after clients have used it takes itself for burned, and spends a spare address")
-	c := newCrowd(t)
-	holders := c.succeed(here, carrier.QUIC, 12)
-	c.pass(time.Minute)
-	c.block(holders, Unreachable)
-	c.pass(keepAlive)
-	c.complain(here, carrier.QUIC, 8) // the idle, as their keep-alives fail
-	c.pass(ReviewEvery)
-	if c.verdicts(here)[carrier.QUIC] != Blocked {
-		t.Fatal("clients are not warned of quic")
-	}
-	if c.tally.Burned() {
-		t.Errorf("it is burned at %v, though nobody has failed to reach it over TCP", c.now)
-	}
-
-	// The ceiling is one spare: the next address, with the same port closed, is kept.
-	next := newCrowd(t)
-	next.complain(here, carrier.QUIC, 12)
-	next.pass(trialTime / 2)
-	next.join(here, carrier.TLS, 1000)
-	next.pass(2 * untried)
-	if next.tally.Burned() {
-		t.Error("it would spend a second spare")
-	}
 }

@@ -74,6 +74,7 @@ type census struct {
 	lastHeard time.Duration // of any
 	// users have lately been seen to work, and gone are those that have since missed a keep-alive.
 	users, gone int
+	settled     int // of the users, those that joined at least dialsReturn ago
 	// testing are jurors whose carriers are too new to have passed. Those that are
 	// overdue show a freeze seconds before they can report it.
 	testing, overdue sketch
@@ -82,6 +83,9 @@ type census struct {
 func (c *census) count(now time.Duration, w *witness) {
 	if c.lastHeard = max(c.lastHeard, w.heardAt); w.outlived {
 		c.users++
+	}
+	if w.outlived && now-w.joinedAt >= dialsReturn {
+		c.settled++
 	}
 	if w.inUse(now) {
 		c.holders++

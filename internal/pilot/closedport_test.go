@@ -1,6 +1,7 @@
 package pilot_test
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -20,13 +21,33 @@ func TestAClientThatFailedOverUDPTriesTCPBeforeTheRelayMoves(t *testing.T) {
 			return !slices.ContainsFunc(w.Pilot.Links(), func(l *pilot.Link) bool { return l.Addr() == r.Addr })
 		})].Addr
 		w.Pilot.Record().Note(w.Clock(), ways.Way{Addr: addr, Kind: carrier.QUIC}, dial.Unreachable)
-		rating := advice.Rating{Kinds: advice.Verdicts{carrier.QUIC: advice.Blocked}, Weight: advice.EvenWeight}
-		w.Pilot.Advise(w.Clock(), advice.Advice{{At: advice.TagOf(addr), Rating: rating}}.Marshal())
-		w.Drive()
-		return w.until(15*second, "join through it over TCP", func() bool {
-			return slices.ContainsFunc(w.Pilot.Links(), func(l *pilot.Link) bool {
-				return l.Addr() == addr && l.Kind() == carrier.TLS && w.Pilot.Joined(l)
-			})
+		w.adviseThatOnlyUDPFails(addr)
+		return w.untilJoinedOverTCP(addr)
+	})
+}
+
+func TestAClientWithOneOtherRelayTriesTCPToo(t *testing.T) {
+	for seed := range uint64(3) {
+		w := newWorldOf(t, "clean", seed, 2)
+		w.busy()
+		addr := w.Pilot.Links()[0].Addr()
+		w.fault("freeze proto=udp relay=" + addr.String())
+		w.until(15*second, "blame", func() bool { return w.Pilot.Record().Has(dial.Unreachable) })
+		w.adviseThatOnlyUDPFails(addr)
+		w.untilJoinedOverTCP(addr)
+	}
+}
+
+func (w *world) adviseThatOnlyUDPFails(addr netip.AddrPort) {
+	rating := advice.Rating{Kinds: advice.Verdicts{carrier.QUIC: advice.Blocked}, Weight: advice.EvenWeight}
+	w.Pilot.Advise(w.Clock(), advice.Advice{{At: advice.TagOf(addr), Rating: rating}}.Marshal())
+	w.Drive()
+}
+
+func (w *world) untilJoinedOverTCP(addr netip.AddrPort) time.Duration {
+	return w.until(15*second, "join through it over TCP", func() bool {
+		return slices.ContainsFunc(w.Pilot.Links(), func(l *pilot.Link) bool {
+			return l.Addr() == addr && l.Kind() == carrier.TLS && w.Pilot.Joined(l)
 		})
 	})
 }

@@ -106,7 +106,7 @@ func (s *Situation) spare() (want, bool) {
 		w.Victim = s.leastValuable(func(c *pool.Carrier) bool { return c.Up() && (!c.Kind.Ordered() || !n.unordered) })
 	case back != nil && n.hopeful > 0 && (mode == Steady || s.noOther(&w)):
 		s.tryAgain(&w, back)
-	case untried != nil && n.unordered && mode == Steady:
+	case untried != nil && n.unordered && (mode == Steady || s.noOther(&w)):
 		w.Dial.Kind = carrier.TLS
 		s.tryAgain(&w, untried)
 	case s.tryPlainer(&w, n):
