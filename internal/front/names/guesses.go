@@ -14,8 +14,9 @@ import (
 
 // The usual stand-ins are few enough to try them all, and each leads to a site that somebody has
 // looked up. Who that was is unknown behind a forwarder, so a stand-in cannot be kept to its asker.
-// But most guesses miss, and are for addresses that no program can hold. So a guest has a ration of
-// those, and while that is used up no stand-in works for it.
+// But most guesses miss, and are for addresses that no program can hold. A guest that has missed is
+// kept to the stand-ins that it has used and those that were just looked up. It also has a ration of
+// misses, and while that is used up no stand-in works for it. See journal/real-addresses-for-guests.md.
 
 const (
 	guessEvery, guestsGuesses = 10 * time.Second, 32
@@ -26,6 +27,11 @@ const (
 	// keptMisses is how many unknown addresses can be tried again for nothing, as programs do.
 	// With fewer than all the rations admit at once, such retries would use those up.
 	keptMisses, keptGuessers = rations * guestsGuesses, 256
+
+	// suspectedFor is how long a miss is held against a guest.
+	suspectedFor = 10 * time.Minute
+	// The kernel is asked for a flow's sender once in senderLasts, and keeps a finished flow's ports for longer.
+	senderLasts, keptSenders = 5 * time.Second, 1024
 )
 
 type guesses struct {
@@ -33,7 +39,23 @@ type guesses struct {
 	each   recent.Map[netip.Addr, *rate.Limiter]
 	all    *rate.Limiter
 	missed recent.Map[netip.Addr, struct{}]
-	latest time.Time // of a miss that counted
+
+	latest   time.Time // of a miss that counted
+	latestBy netip.Addr
+	// several is when a miss last followed another guest's. They may be one guest with many addresses, so all are then suspected.
+	several time.Time
+
+	senders recent.Map[guestFlow, sender]
+}
+
+type guestFlow struct {
+	network  string
+	src, dst netip.AddrPort
+}
+
+type sender struct {
+	guest netip.Addr
+	found time.Time
 }
 
 // AdmitsGuest reports whether a guest's packet for dst may go on. The network is "tcp" or "udp".
@@ -41,34 +63,55 @@ func (r *Resolver) AdmitsGuest(network string, src, dst netip.AddrPort) bool {
 	if r.Bypass == nil || !usualRange.Contains(dst.Addr()) {
 		return true
 	}
-	known, g := r.standIns.has(dst.Addr()), &r.guesses
+	g := &r.guesses
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if known && time.Since(g.latest) >= 2*guessEvery { // every ration has grown since
-		return true
-	}
+	guest := g.senderLocked(r.Bypass, guestFlow{network, src, dst})
 	if g.all == nil {
 		g.all = newRations(rations)
 	}
-	guest := r.Bypass.Sender(network, src, dst)
-	own, ok := g.each.Get(guest)
-	if !ok {
-		own = newRations(1)
-	}
-	if own.Tokens() < perGuess || g.all.Tokens() < perGuess {
+	own, hasMissed := g.each.Get(guest)
+	if hasMissed && own.Tokens() < perGuess || g.all.Tokens() < perGuess {
 		return false
 	}
-	if _, again := g.missed.Get(dst.Addr()); known || again {
-		return known
+	if r.standIns.admit(dst.Addr(), guest, g.suspectsLocked(guest)) {
+		return true
 	}
+	if _, again := g.missed.Get(dst.Addr()); again {
+		return false
+	}
+	// Another's stand-in costs as much as an unknown address, or the ration would tell them apart.
 	if cost := r.standIns.costOfMiss(dst.Addr()); cost > 0 {
-		g.latest = time.Now()
+		if !hasMissed {
+			own = newRations(1)
+		}
+		g.noteMissLocked(guest)
 		own.ReserveN(g.latest, cost)
 		g.all.ReserveN(g.latest, cost)
 		g.each.Put(guest, own, keptGuessers)
 		g.missed.Put(dst.Addr(), struct{}{}, keptMisses)
 	}
 	return false
+}
+
+func (g *guesses) senderLocked(machine Bypass, flow guestFlow) netip.Addr {
+	s, _ := g.senders.Get(flow)
+	if time.Since(s.found) >= senderLasts {
+		s = sender{machine.Sender(flow.network, flow.src, flow.dst), time.Now()}
+		g.senders.Put(flow, s, keptSenders)
+	}
+	return s.guest
+}
+
+func (g *guesses) suspectsLocked(guest netip.Addr) bool {
+	return guest == g.latestBy && time.Since(g.latest) < suspectedFor || time.Since(g.several) < suspectedFor
+}
+
+func (g *guesses) noteMissLocked(guest netip.Addr) {
+	if guest != g.latestBy && time.Since(g.latest) < suspectedFor {
+		g.several = time.Now()
+	}
+	g.latest, g.latestBy = time.Now(), guest
 }
 
 func newRations(n int) *rate.Limiter {

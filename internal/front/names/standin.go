@@ -9,6 +9,8 @@ import (
 	"net/netip"
 	"sync"
 	"time"
+
+	"larchway.example/larchway/internal/base/recent"
 )
 
 const (
@@ -50,6 +52,7 @@ type standIns struct {
 	byName    map[string]*list.Element
 	byAddr    map[netip.Addr]*list.Element
 	file      *standInFile // if not nil, outlasts a restart
+	uses      recent.Map[use, struct{}]
 }
 
 type standIn struct {
@@ -59,6 +62,7 @@ type standIn struct {
 	// datagram is when an application last sent it one that may be a call's.
 	datagram    time.Time
 	anyDatagram time.Time // likewise, for any port
+	asked       time.Time // when it was last given out
 }
 
 func (t *standIns) assign(name string) netip.Addr {
@@ -66,11 +70,11 @@ func (t *standIns) assign(name string) netip.Addr {
 	defer t.mu.Unlock()
 	e := t.byName[name]
 	if e != nil && usualRange.Contains(e.Value.(*standIn).addr) {
-		return t.useLocked(e).addr
+		return t.repeatLocked(e)
 	}
 	addr := t.restedLocked()
 	if e != nil && !addr.IsValid() {
-		return t.useLocked(e).addr
+		return t.repeatLocked(e)
 	}
 	return t.issueLocked(addr, name)
 }
@@ -80,9 +84,16 @@ func (t *standIns) assignSpare(name string) netip.Addr {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if e := t.byName[name]; e != nil {
-		return t.useLocked(e).addr
+		return t.repeatLocked(e)
 	}
 	return t.issueLocked(netip.Addr{}, name)
+}
+
+// repeatLocked gives out a name's address once more.
+func (t *standIns) repeatLocked(e *list.Element) netip.Addr {
+	s := t.useLocked(e)
+	s.asked = time.Now()
+	return s.addr
 }
 
 // issueLocked gives a name an address, or a spare one if that is not valid or not free.
@@ -90,7 +101,9 @@ func (t *standIns) issueLocked(addr netip.Addr, name string) netip.Addr {
 	for !addr.IsValid() || t.byAddr[addr] != nil {
 		addr = t.nextSpareLocked()
 	}
-	t.recordLocked(t.putLocked(addr, name))
+	s := t.putLocked(addr, name)
+	s.asked = time.Now()
+	t.recordLocked(s)
 	return addr
 }
 
@@ -155,13 +168,6 @@ func (t *standIns) restedLocked() netip.Addr {
 	b := usualRange.Addr().As4()
 	binary.BigEndian.PutUint16(b[2:], order[best])
 	return netip.AddrFrom4(b)
-}
-
-// has is lookUp for one who may only be guessing, so it does not count as a use.
-func (t *standIns) has(addr netip.Addr) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.byAddr[addr] != nil
 }
 
 func (t *standIns) lookUp(addr netip.Addr) (name string, ok bool) {
