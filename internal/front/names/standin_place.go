@@ -37,8 +37,6 @@ type storedPlace struct {
 	Turns []byte `json:",omitempty"`
 	// Held has the addresses that programs may have held when that block began, in two bytes each.
 	Held []byte `json:",omitempty"`
-	// Folder is the identity of the folder to which this was written.
-	Folder string `json:",omitempty"`
 }
 
 // keepPlaceIn goes on after the block that an earlier run came to.
@@ -47,21 +45,15 @@ func (t *standIns) keepPlaceIn(dir string) {
 	defer t.mu.Unlock()
 	t.place = place{path: filepath.Join(dir, placeFile)}
 	if statefile.Load(t.place.path, placeVersion, &t.place.stored) == nil {
-		t.recallHeldLocked()
-		stirred := byte(blocks / 2)
-		if was := t.place.stored.Folder; was != "" && was != folderIdentity(dir) {
-			t.place.stored.Block += skippedBlocks
-			stirred = stirredAfterSkip
-		}
 		t.place.next = int(t.place.stored.Block+1) * perBlock
-		t.place.stir(stirred)
+		t.recallHeldLocked()
+		t.place.stir()
 		if file, err := os.OpenFile(t.place.path, os.O_WRONLY, 0); err == nil {
 			file.Close()
 		} else { // every run would begin there
 			t.place.next = mathrand.N(blocks * perBlock)
 		}
 	}
-	t.place.stored.Folder = folderIdentity(dir)
 }
 
 func (p *place) shuffled() []uint16 {
@@ -93,10 +85,10 @@ func (p *place) block(turn byte) []uint16 { return p.shuffled()[int(turn)*perBlo
 
 // stir shuffles the half of the order that has rested longest. The folder may have been put
 // back from a copy, and this run would otherwise give out just what the one after that copy did.
-func (p *place) stir(count byte) {
+func (p *place) stir() {
 	first, turns := p.stored.Block+1, p.stored.Turns
-	for n := range count {
-		i, j := first+n, first+n+mathrand.N(count-n)
+	for n := range byte(blocks / 2) {
+		i, j := first+n, first+n+mathrand.N(blocks/2-n)
 		turns[i], turns[j] = turns[j], turns[i]
 		drawn := slices.Clone(p.block(j))
 		mathrand.Shuffle(perBlock, reflect.Swapper(drawn))
