@@ -5,7 +5,7 @@ so after a restored state folder one could lead to another site. And the client 
 
 | Option | Result |
 |---|---|
-| Keep a stand-in to the guest that asked | Not built. Behind dnsmasq, or a Pi-hole on the LAN, the asker is unknown. |
+| Keep a stand-in to the guest that asked | Behind dnsmasq, or a Pi-hole on the LAN, the asker is unknown. It is [inferred](#keeping-a-guesser-to-its-own-stand-ins) for guests that guess. |
 | Real addresses only for queries that come from guests | Not built. A router's guests ask its forwarder, whose queries are the machine's own. |
 | Real addresses for everybody on a machine with a link for guests | Chosen. After 8,192 names, a scan from 65,536 addresses finds no site, where stand-ins give away 24. |
 
@@ -30,3 +30,24 @@ So those can still be guessed, and two runs of 8,000 from one copy of a folder s
 
 **The firewall.** A guest is now refused any private address that a name leads to, unless the address itself has a route or a `direct` rule, and then it is given that address. The other way was to remember the
 address as direct. A direct site could then have answered with an address of the exit's network, and drawn its traffic out of the tunnel.
+
+## Keeping a guesser to its own stand-ins
+
+The ration only slowed a guesser: one that stayed within it found a site with every eighth guess, for as long as it liked.
+The asker of a stand-in is unknown, but it uses the answer soon. So a guest that has missed may, for ten minutes, use only the stand-ins that it has used before and those that were looked up in the last 80 s.
+Once two guests have missed, that holds for all, since one guest can take many addresses. A refusal costs as much of the ration as a miss, so the two look alike.
+
+| Sites found among 8,192 that were looked up over 80 s ago | Before | After |
+|---|---|---|
+| A scan from one address, after one miss | 3 | 0 |
+| A scan from 65,536 addresses, after two misses | 23 | 0 |
+| An hour of guesses within the rations, while a new name is looked up every 5 s | 354 | 0 |
+
+Each is one run with a fixed order of addresses. By the odds, that hour should find about one site: the guesses before the first two misses are as good as ever, and so are those at the 16 fresh names.
+A guest that waits ten minutes after each miss should find about one an hour.
+
+**Why not for every guest.** A program that looks a name up at its start and connects an hour later would be refused for good. With the rule as it is, that happens only within ten minutes of a miss.
+
+**Cost.** The kernel is now asked for the sender of each guest's flow to a stand-in, once in 5 s, where it was asked only after a miss.
+
+**What remains.** Fresh stand-ins and first guesses. `TestAGuestsFirstGuessesFindNoSiteThatHasARule` scans just after all its look-ups, and so still fails. Closing that needs the asker, or a larger range that Windows accepts.

@@ -7,7 +7,7 @@
 **Cause.** When only quic fails at one address, the relay advises that tls is blocked too, since censors' lists hold addresses. No client then tries it.
 
 **Fix.** A relay that no client has joined over UDP leaves tls unrated. A client that has failed there over UDP, and has sound carriers elsewhere, then dials it once over TCP. One join shows that only the port is closed, and the relay remembers it.
-With no join in 40 s it moves as before, so a blocked first address is still replaced. In the tester's case the relay stayed, and its row said `tls-only`. A port that is closed after clients have used it still counts as a burn, since the trial would delay every real move.
+With no join in 55 s it moves as before, so a blocked first address is still replaced. In the tester's case the relay stayed, and its row said `tls-only`.
 
 **Tried.** A relay that had never heard a quic carrier left tls as unknown. The test below then passed, but the case did not: the eight clients had four carriers each and no reason to dial, so nobody tried TCP within the minute, and the relay moved.
 `TestAnAddressThatNobodyEverReachesIsBurned` also failed, since it wants the warning for the very same complaints. Exits cannot test the port either, since they must not know the addresses that clients dial. What is left is a dial whose only purpose is that test.
@@ -16,4 +16,41 @@ With no join in 40 s it moves as before, so a blocked first address is still rep
 We then dropped both TCP and UDP at the same relay, as for a new server whose address is already blocked. With the attempt it had not moved after 90 s, and its row said `unreported`. Without the attempt it moved.
 `TestAnAddressThatNobodyEverReachesIsBurned` and `TestARestartIsAnnouncedAndHidesNoBurn` failed too. A blocked first address is the commoner fault, and the relay sees the same in both until somebody dials tls. So it did not land.
 
-**Test.** `TestAClosedUDPPortIsNoBurn` passes. `TestAUDPPortThatIsClosedLaterIsNoBurn` is expected to fail.
+## A port that is closed later
+
+At first the trial was only for a port that had never been open, since it would delay every real move. It now serves both cases, and is as short as the evidence allows.
+
+| What the relay sees after a network has lost UDP | Verdict |
+|---|---|
+| Any client, on any network, is heard over UDP | Burned, at once. The port is open. |
+| That network complains of tls too | Burned, at once. This is so wherever busy users have tls carriers. |
+| That network is heard over TCP | The port is closed, until somebody is heard over UDP again. |
+| None of these | Burned after 2 s + 30 s / n, where n clients have complained and have carriers older than a minute. With none, after 55 s. |
+
+The times come from the simulator. These are the seconds from the advice to the client's join over TCP, in 24 seeds each:
+
+| Client | `clean`: median, worst | `lossy`: median, worst |
+|---|---|---|
+| Downloading | 1.7, 4.1 | 4.0, 13.8 |
+| Browsing | 2.4, 5.0 | 3.4, 8.8 |
+| Started 15 s before | 38.5, 38.6 | 41.0, 45.6 |
+
+The last row showed two wrong guesses. A client's start spends its dials for a minute, so the first trial's 40 s were too short, and a trial must not be shortened for such clients.
+A client with only one other relay also never made the dial, which it now does.
+
+With real processes, five relays and eight browsing clients that all used quic, these were the seconds from the firewall's rule to the move. Each figure is one run, and includes the wait for `fleet status`.
+
+| Dropped | Before | After |
+|---|---|---|
+| UDP, 70 s after the clients' start | 6.9 | No move in 80 s; `tls-only` |
+| UDP, 15 s after it | 6.9 | The same |
+| UDP, with two relays and one client | 6.8 | The same |
+| UDP and TCP, 70 s after the start | 6.6, 6.7, 6.8 | 12.9, 13.3, 13.8 |
+| UDP and TCP, 15 s after it | 7.0 | 51.3 |
+
+**Cost.** A real burn that none of the first three rules decides is mended later. In the model of the evidence that is 2.25 s for 600 busy users, 4.5 s for 12 and 32 s for one. Clients that have complained may each spend one dial on the burned address meanwhile.
+A censor that blocks only UDP at one address, for all its users, no longer makes the relay move. The relay cannot tell that from a closed port, and serves on over TCP.
+
+**What is left.** If no client dials in time, as those of the fourth release never do, the relay still spends one spare.
+
+**Tests.** `port_test.go` in `internal/advice`, `TestAClosedUDPPortIsNoBurn` and `TestAClientWithOneOtherRelayTriesTCPToo`. Two older tests wanted a burn from complaints about quic alone, which is all that a closed port causes. Their clients now fail over TCP as well.

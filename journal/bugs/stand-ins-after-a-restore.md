@@ -12,4 +12,18 @@
 
 **Still open.** Two runs from one copy know nothing of each other, and a router may have no clock at boot. So a kept address meets each new name with a chance of about one in 32,000 (`TestARestoredStateFolderRepeatsNoStandIn`).
 
+**Tried.** The commit "Try skipping ahead in a state folder that is seen to be a copy" stores the folder's inode. A start that finds another inode skips the 160 blocks on which the lost runs are likeliest to have drawn.
+`TestARestoredStateFolderRepeatsNoStandIn` then passed, but only because it restores once, into a new folder. These are the addresses that two runs of 2,000 names share, as means of 20:
+
+| Restore | Without | With |
+|---|---|---|
+| Into a new folder | 94 | 0 |
+| Over the old file, which looks as a disk's image or a snapshot would | 133 | 147 |
+| The same copy, into a second new folder | 149 | 223 |
+
+The first column's figures differ only by chance. So the attempt cures one kind of restore and worsens another. A file system whose inodes change at each mount would also make every reboot skip, and come round to recent addresses. It was reverted.
+Nothing on the machine is sure to outlast a restore but the clock. We did not build on that: slices of the range by the hour would make a restore within the hour far worse, and slices by the minute have too few addresses.
+
+A guest whose kept address [misses](../real-addresses-for-guests.md#keeping-a-guesser-to-its-own-stand-ins) is now kept from all but fresh stand-ins and its own for ten minutes, which narrows the risk for its other kept addresses.
+
 **Test.** `TestARestoredStateFolderRepeatsAStandInOnlyByChance`.
