@@ -49,6 +49,7 @@ With real processes, five relays and eight browsing clients that all used quic, 
 | UDP and TCP, 15 s after it | 7.0 | 51.3 |
 
 **Cost.** A real burn that none of the first three rules decides is mended later. In the model of the evidence that is 2.25 s for 600 busy users, 4.5 s for 12 and 32 s for one. Clients that have complained may each spend one dial on the burned address meanwhile.
+A dial whose TCP handshake passes and whose TLS handshake stalls brings no complaint, so the trial then runs to its end. That is so in `TestABurnedRelayMovesByItself`, whose one client has just started and is on the new address after 62 s.
 A censor that blocks only UDP at one address, for all its users, no longer makes the relay move. The relay cannot tell that from a closed port, and serves on over TCP.
 
 **What is left.** If no client dials in time, as those of the fourth release never do, the relay still spends one spare.
