@@ -158,7 +158,8 @@ An entry is *current* if no later one overturns its decision or finding. Otherwi
 | [Spreading records](spreading-records.md) | Why records travel by visits | Partly replaced by [One signed log](signed-log.md) |
 | [One signed log](signed-log.md) | Accounts and nodes in a log that merges forks, shows gaps and is its own snapshot | Current |
 | [The accounts service](accounts-service.md) | Confirming at half of the exits, a key that can be revoked, repeats, and plans | Partly replaced by [Commands beside the service](commands-beside-the-service.md) and [A device too many](a-device-too-many.md) |
-| [A device too many](a-device-too-many.md) | Refusing it before it is served, without shutting out one that crashed | Current |
+| [A device too many](a-device-too-many.md) | Refusing it before it is served, without shutting out one that crashed | Partly replaced by [A place belongs to a device](a-place-belongs-to-a-device.md) |
+| [A place belongs to a device](a-place-belongs-to-a-device.md) | Keeping it through moves and failovers, and what a refused device is told | Current |
 | [Commands beside the service](commands-beside-the-service.md) | What an independent check found, and how two writers keep from losing names and extensions | Partly replaced by [Additions](additions.md) |
 | [Additions](additions.md) | Storing each extension under its key, and deriving the expiry | Current |
 | [A check of additions](a-check-of-additions.md) | Extensions that come late, payments with no key, and a review of changed tests | Current |
@@ -550,6 +551,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [An exit took a second move while it stored the first](bugs/a-second-move-during-a-write.md)
 - [A relay restarted again and again before an occupied address](bugs/an-occupied-address.md)
 - [A closed UDP port makes a relay spend its spare](bugs/a-closed-udp-port-burns.md)
+- [A burned relay was reported as a fault of UDP](bugs/a-burn-taken-for-blocked-udp.md)
 - [A full relay looked burned](bugs/a-full-relay-looks-burned.md)
 - [The TCP helper's hang-up passed for the peer's reset](bugs/a-helpers-hang-up-taken-for-a-reset.md)
 - [A new relay that was dialled too soon was left alone for minutes](bugs/a-relay-that-is-dialled-too-soon.md)

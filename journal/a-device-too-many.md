@@ -87,4 +87,4 @@ To have a device that was refused wait longer than a fresh one would not do, sin
 **Tests.** `TestADeviceTooManyGetsNoSession`, `TestAnApplicationWaitsOnlyForADeviceThatIsSilent`, `TestASeatHoldsOnlyAgainstADeviceTooMany`.
 The first was expected to fail, and allowed no session at all. It now allows one after the 2 s, since a machine that stalls makes the first device silent. The second has a virtual clock, and allows none.
 
-A device now [keeps its place through a short move](bugs/a-place-taken-during-a-move.md).
+A device now [keeps its place through a short move](bugs/a-place-taken-during-a-move.md), and since [places belong to devices](a-place-belongs-to-a-device.md), through any.

@@ -1,7 +1,6 @@
 package exit
 
 import (
-	"encoding/binary"
 	"fmt"
 	"time"
 
@@ -19,19 +18,25 @@ import (
 const seatPoll = 10 * time.Millisecond
 
 type deviceSeat struct {
-	until   int64 // as in the session's usage.Seat
-	called  int64 // what that becomes when the client next acknowledges its allowance
-	limited bool  // the account has a limit
-	former  bool  // the client has said that it uses another session now
-	vacant  bool  // as the fleet was last told
+	place   join.Place // from the Hello that opened this epoch
+	until   int64      // as in the session's usage.Seat
+	called  int64      // what that becomes when the client next acknowledges its allowance
+	limited bool       // the account has a limit
+	former  bool       // the client has said that it uses another session now
+	placed  bool       // it has been sent a NotePlace
+	left    bool       // it no longer uses the account, or the session has ended
+	told    usage.Seat // the fleet's last word of it
 }
+
+// named reports whether the client tells exits which sessions are its own, as earlier releases do not.
+func (d deviceSeat) named() bool { return d.place.Device != 0 }
 
 func tooManyDevices(a fleet.Account) join.Welcome {
 	return join.Welcome{Verdict: join.Refused, Reason: fmt.Sprintf("the account is in use on other devices, and may have %d at a time", a.Devices)}
 }
 
-func (x *Exit) seatFor(id join.SessionID, since time.Time) usage.Seat {
-	return usage.Seat{ID: binary.BigEndian.Uint64(id[:]), Since: since.UnixMilli(), Exit: x.node.ID}
+func (x *Exit) seatFor(id join.SessionID, p join.Place, since time.Time) usage.Seat {
+	return usage.Seat{ID: id.Short(), Device: p.Device, Follows: p.Follows, Since: since.UnixMilli(), Exit: x.node.ID}
 }
 
 // applyForSeat takes a Hello that is otherwise accepted. If the matter is not settled, the Hello is answered once it is.
@@ -40,7 +45,7 @@ func (x *Exit) applyForSeat(h openedHello, a fleet.Account) (lost, settled bool)
 		return false, true
 	}
 	apply := func() (lost, settled bool) {
-		seat := x.seatFor(h.request.Hello.Session, time.Now())
+		seat := x.seatFor(h.request.Hello.Session, h.request.Hello.Place, time.Now())
 		seat.WasRefused = h.request.Hello.WasRefused
 		return x.env.Fleet.Usage().Apply(a.ID, seat, int(a.Devices))
 	}
@@ -63,10 +68,14 @@ func (s *live) contestSeat(now session.Time, terms fleet.Account) (_ join.Welcom
 		return join.Welcome{}, false
 	}
 	others := s.sit()
-	if s.device.vacant {
+	if !s.device.told.Counts() {
 		return join.Welcome{}, false
 	}
 	lost, until := s.seat().Contest(others, int(terms.Devices))
+	if !lost && !s.device.placed {
+		s.device.placed = true
+		s.core.SetNote(now, join.NotePlace, join.Number(uint64(s.device.told.Since)))
+	}
 	if !lost && until > s.device.called {
 		s.device.called = until
 		s.core.SetNote(now, join.NoteAllowance, s.told.allowance.Marshal()) // for its receipt
@@ -75,25 +84,32 @@ func (s *live) contestSeat(now session.Time, terms fleet.Account) (_ join.Welcom
 }
 
 func (s *live) seat() usage.Seat {
-	seat := s.exit.seatFor(s.id, s.openedOn)
+	seat := s.exit.seatFor(s.id, s.device.place, s.openedOn)
+	if since := s.device.place.Since; since != 0 && since < uint64(seat.Since) {
+		seat.Since = int64(since)
+	}
 	seat.Until, seat.Vacant = s.device.until, !s.seated.Load()
+	seat.Kept = seat.Vacant && s.device.named() && !s.device.left && s.closeAt == session.Never
 	return seat
 }
 
 // sit tells the fleet of the session's seat, and returns the account's others.
 func (s *live) sit() []usage.Seat {
-	s.device.vacant = !s.seated.Load()
-	return s.exit.env.Fleet.Usage().Sit(s.account.ID, s.seat())
+	s.device.told = s.seat()
+	return s.exit.env.Fleet.Usage().Sit(s.account.ID, s.device.told)
 }
 
 func (d deviceSeat) calling() bool { return d.called > d.until }
 
 // holdSeat tells the fleet once the client has answered the roll call, or the session has left or taken its seat.
 func (s *live) holdSeat() {
-	if s.device.calling() && s.seated.Load() && s.core.NoteDelivered(join.NoteAllowance) {
+	if !s.device.limited {
+		return
+	}
+	if s.device.calling() && s.seat().Counts() && s.core.NoteDelivered(join.NoteAllowance) {
 		s.device.until = s.device.called
-		s.sit()
-	} else if s.device.limited && s.device.vacant == s.seated.Load() {
+	}
+	if s.seat() != s.device.told {
 		s.sit()
 	}
 }

@@ -22,9 +22,10 @@ const outage = 2 * time.Second
 // notesSent is what the client has been told, so that it is not told again.
 type notesSent struct {
 	standby   standby.Announcement
-	card      []byte       // of that standby
-	standbyAt session.Time // when it was told that an earlier one was lost or replaced, or zero
-	revoked   bool
+	card      []byte         // of that standby
+	standbyAt session.Time   // when it was told that an earlier one was lost or replaced, or zero
+	revoked   bool           // the session is served no more, and its streams are reset
+	refusal   session.Reason // for this reason
 	warning   string
 	allowance join.Allowance
 	evicted   join.Evicted
@@ -64,7 +65,7 @@ func (s *live) onNote(now session.Time, kind session.NoteKind, body []byte) {
 			s.ledger.EchoRelease(uint32(n))
 		}
 	case join.NoteFormer:
-		s.device.former = true
+		s.device.former, s.device.left = true, string(body) != join.SameAccount
 	case join.NoteGoodbye:
 		s.closeAt = min(s.closeAt, now+goodbyeLinger)
 	case join.NoteHaveRelays:

@@ -251,13 +251,18 @@ func (r *rig) offer(x *Exit, invite *fleet.Invite) *player {
 	r.Helper()
 	key := newSessionKey()
 	p := &player{wire: r.wire(x), key: key, hello: startHelloWith(key, invite), notes: map[session.NoteKind][]byte{}}
-	var w join.Welcome
-	w, p.keys = p.greet(p.hello, join.Accepted)
+	p.begin(p.greet(p.hello, join.Accepted))
+	return p
+}
+
+// begin takes the Welcome that starts the player's session.
+func (p *player) begin(w join.Welcome, keys *join.Keys) {
+	x := p.to
+	p.keys = keys
 	p.hello.Intent, p.hello.Epoch, p.hello.Ticket = join.Resume, 1, w.Ticket
 	p.core = session.New(x.now(), session.Config{Role: session.Client, Pool: budget.NewPool(32 << 20), Seed: 1})
 	p.core.AddPath(x.now(), 1, session.Unordered, time.Millisecond, true)
 	p.appoint(1)
-	return p
 }
 
 // appoint sends the player's exit its mandate for that epoch.

@@ -70,7 +70,7 @@ func (x *Exit) open(now session.Time, e *entry, o *offer) {
 			FirstStream: session.StreamID(o.hello.FirstStream), RateLimit: rate, ReadLimit: rate,
 		}),
 	}
-	s.credential = credentialOf(&o.hello)
+	s.credential, s.device.place = credentialOf(&o.hello), o.hello.Place
 	s.task.Run = s.run
 	e.live = s
 	x.sessions.discharge(e)
@@ -186,6 +186,7 @@ func (s *live) end(now session.Time, cause standby.Cause) {
 	}
 	s.exit.stats.ended[cause].Add(1)
 	s.seated.Store(false)
+	s.device.left = true
 	s.holdSeat()
 	s.teardown()
 }

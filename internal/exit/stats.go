@@ -19,7 +19,7 @@ type stats struct {
 	ended                          [standby.Superseded + 1]atomic.Uint64
 	verdicts                       [join.Answer + 1]atomic.Uint64
 	streamsOpened                  atomic.Uint64
-	resets                         [session.ReasonClosed + 1]atomic.Uint64
+	resets                         [session.NumReasons]atomic.Uint64
 	shed                           atomic.Uint64
 	hellosDropped, junk            atomic.Uint64
 	packetsIn, packetsOut          atomic.Uint64

@@ -78,7 +78,7 @@ func (s *live) openStream(now session.Time, core *session.Stream) {
 	case err != nil || len(rest) > 0:
 		st.reset(now, session.ReasonUnreachable, nothing)
 	case s.told.revoked:
-		st.reset(now, session.ReasonRevoked, nothing)
+		st.reset(now, s.told.refusal, nothing)
 	case s.leaving.overdue(now):
 		st.reset(now, session.ReasonDrained, nothing)
 	case !s.admitsSocket(s.charged):

@@ -72,7 +72,9 @@ func (s *live) checkAccount(now session.Time) bool {
 	w, barred := bar(standing, s.date(now), caughtUp)
 	called = s.followLimit(now, terms) || called
 	if !barred {
+		wasPlaced := s.device.placed
 		w, barred = s.contestSeat(now, terms)
+		called = called || s.device.placed != wasPlaced
 	}
 	if !barred && !s.losesSeat() {
 		if allowance := standing.Allowance(); allowance != s.told.allowance {
@@ -86,14 +88,18 @@ func (s *live) checkAccount(now session.Time) bool {
 		return called || s.device.calling() || warning != old
 	}
 	s.told.revoked, s.closeAt = true, min(s.closeAt, now+revokedLinger)
+	s.told.refusal = session.ReasonForRefusal(w.EndsAccount())
 	s.reseat()
-	if barred && (w.Verdict != join.Refused || !s.expiredByAJump(now)) {
+	switch {
+	case w.Verdict == join.Revoked, w.EndsAccount() && !s.expiredByAJump(now):
 		s.core.SetNote(now, join.NoteRevoked, []byte(w.Reason))
-	} else {
+	case barred && !w.EndsAccount() && s.device.named():
+		s.core.SetNote(now, join.NoteTurnedAway, []byte(w.Reason))
+	default:
 		s.askToLeave(now, now) // the account may still be good, so its client must not stop
 	}
 	for _, st := range s.sortedStreams() {
-		st.abort(now, session.ReasonRevoked)
+		st.abort(now, s.told.refusal)
 	}
 	for id := range s.flows {
 		s.closeFlow(id)

@@ -4,8 +4,17 @@ import "encoding/binary"
 
 const (
 	NoteAllowance = 28 // exit to client: an Allowance
-	NoteFormer    = 29 // client to exit: it opens its streams in another session now
+	// NoteFormer says, client to exit, that it opens its streams in another session now.
+	// The body is SameAccount, or empty if the device no longer uses this one.
+	NoteFormer = 29
+	// NoteTurnedAway gives the client, as text, the reason why its session ends though the account is good.
+	NoteTurnedAway = 31
+	// NotePlace gives the client a Number: when its device took its place, in Unix milliseconds.
+	NotePlace = 32
 )
+
+// SameAccount is the body of a NoteFormer from a device that keeps its Place.
+const SameAccount = "\x01"
 
 // An Allowance is what is left of an account. Zero is no limit.
 type Allowance struct {

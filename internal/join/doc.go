@@ -97,5 +97,5 @@
 // forgets the join.
 //
 // An account that is revoked or runs out gets [NoteRevoked]; its session ends
-// a moment later, and further Hellos are answered Revoked or Refused.
+// a moment later, and further Hellos are answered Revoked or Refused. A device too many gets [NoteTurnedAway] instead.
 package join

@@ -109,6 +109,7 @@ type Hello struct {
 	FinalsFrom  uint64 // list no stream below this id
 
 	Ballot []byte // how its disguises have fared; see package advice
+	Place  Place
 }
 
 // JoinEpoch returns the epoch to which an accepted Hello's join belongs.
@@ -143,6 +144,7 @@ func (h *Hello) marshal() ([]byte, error) {
 	addField(&b, h.Proof)
 	addRun(&b, h.FirstStandby)
 	addField(&b, h.Ballot)
+	addPlace(&b, h.Place)
 	return b.Bytes()
 }
 
@@ -171,6 +173,8 @@ func parseHello(p []byte) (Hello, error) {
 		return Hello{}, ErrMalformed
 	}
 	h.FirstStandby = readRun(&s)
-	readField(&s, &h.Ballot) // an earlier release has zeros here, or nothing
+	if readField(&s, &h.Ballot) { // an earlier release has zeros here, or nothing
+		h.Place = readPlace(&s)
+	}
 	return h, nil
 }

@@ -25,7 +25,7 @@ func newStatic(t testing.TB) *StaticKey {
 var sample = Hello{
 	Intent: Takeover, Key: NewKey([32]byte{1: 1}), Token: []byte("account token"), Proof: []byte("proof"),
 	Epoch: 3, Generation: 4, Primary: 5, Standby: 11, Ticket: Ticket{6, 7},
-	Path: 8, Urgent: true, Lapsed: true, Present: true, FirstStream: 9, FinalsFrom: 10,
+	Path: 8, Urgent: true, Lapsed: true, Present: true, FirstStream: 9, FinalsFrom: 10, Place: Place{12, 13, 14},
 }
 
 // shake runs one handshake and returns what the client learnt and both ends' keys.

@@ -86,6 +86,9 @@ type Welcome struct {
 	More   bool
 }
 
+// EndsAccount reports whether w refuses the account itself, and not only this session of it.
+func (w *Welcome) EndsAccount() bool { return w.Verdict == Revoked || w.Verdict == Refused && w.Lapsed }
+
 // size is that of all but the Finals and the Leads.
 func (w *Welcome) size() int {
 	const fixed = 3 + 16 + 4 + 8 + 7*2 + 1 + 10

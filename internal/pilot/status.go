@@ -135,7 +135,7 @@ func (p *Pilot) connected() string {
 		return "Connected through another interface, because the default route leads nowhere."
 	}
 	if p.situation(p.now).UDPBlocked() {
-		return "Connected over TCP, because this network blocks or slows UDP."
+		return "Connected over TCP. Either this network blocks or slows UDP, or the relays that were tried over UDP are blocked."
 	}
 	return "Connected."
 }

@@ -26,11 +26,23 @@ const (
 	ReasonLost                           // no exit holds the session
 	ReasonRevoked                        // the account is no longer valid
 	ReasonClosed                         // the client stopped
+	ReasonTurnedAway                     // the exits refuse the session, though its account has not ended
+
+	// NumReasons is how many there are.
+	NumReasons = iota
 )
 
 var reasonNames = [...]string{
 	"aborted", "refused", "unreachable", "no_such_host", "timeout", "forbidden", "destination_reset",
-	"busy", "drained", "failover", "expired", "lost", "revoked", "closed",
+	"busy", "drained", "failover", "expired", "lost", "revoked", "closed", "turned_away",
+}
+
+// ReasonForRefusal returns the reason of the streams of a session that the exits will not serve.
+func ReasonForRefusal(accountEnded bool) Reason {
+	if accountEnded {
+		return ReasonRevoked
+	}
+	return ReasonTurnedAway
 }
 
 func (r Reason) String() string {

@@ -24,6 +24,6 @@ The first attempt passed its unit test and gained nothing. A seat is often given
 
 **Cost.** The Hello has a new flag, which earlier exits ignore. A device that was refused gets a freed place about 2 s later: in those runs after 3 to 20 s, against 1 to 12 s.
 
-**What remains.** A move that takes longer, a device that is offline, and a refused client of an earlier release are as before. `TestADeviceKeepsItsPlaceThoughItIsSlowToChangeExits` and `TestADeviceKeepsItsPlaceFromAClientOfAnEarlierRelease` are expected to fail.
+**What remains.** A move that takes longer, a device that is offline, and a refused client of an earlier release are as before. `TestADeviceKeepsItsPlaceThoughItIsSlowToChangeExits` and `TestADeviceKeepsItsPlaceFromAClientOfAnEarlierRelease` were expected to fail, until [places were given to devices](../a-place-belongs-to-a-device.md).
 
 **Tests.** `TestADeviceKeepsItsPlaceWhileItChangesExits` was seen to fail without the fix. `TestADeviceKeepsItsPlaceThoughItLeavesBeforeItHasAnswered` and `TestAnApplicationThatWasRefusedHereHidesNoLaterOneElsewhere` were seen to fail with the first attempt.

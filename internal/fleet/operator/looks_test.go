@@ -30,3 +30,15 @@ func TestARelayLooksBurnedOnlyIfItTakesItsAddressForBlocked(t *testing.T) {
 		}
 	}
 }
+
+func TestABurnedRelayThatNobodyEverReachedLooksBurned(t *testing.T) {
+	for _, complaints := range []int{6, 0} { // the exits forget them, or restart
+		c := &advice.Condition{Troubles: []advice.Finding{{Network: 1, Kinds: advice.Verdicts{advice.Blocked, advice.Unknown}}}}
+		c.Accounts[carrier.QUIC][advice.Unreachable], c.Networks[advice.Blocked] = complaints, 1
+		news := relayNews{seen: []*directory.RelaySeen{{Load: directory.Load{Stuck: "it has no spare"}}}, conditions: []*advice.Condition{c}}
+		relay := relayState(&authority.Node{Record: new(fleet.Record)}, news, 0)
+		if failing := (Survey{Relays: []RelayState{relay}}).Failing(); relay.Looks != LooksBurned || len(failing) != 1 {
+			t.Errorf("with %d complaints it looks %s, and these are failing: %v", complaints, relay.Looks, failing)
+		}
+	}
+}

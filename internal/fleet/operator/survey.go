@@ -47,7 +47,7 @@ const (
 	LooksFrozen     = "frozen"   // most reach it, and then their connections freeze
 	LooksTLSOnly    = "tls-only" // quic fails and tls works
 	LooksQUICOnly   = "quic-only"
-	LooksNoQUIC     = "no-quic" // quic fails, and the relay does not take that for a block of its address
+	LooksNoQUIC     = "no-quic" // quic fails, and neither clients nor the relay can yet say whether its address is blocked
 )
 
 // A Survey is the fleet as its exits tell it. Its JSON is that of "fleet status --json".
@@ -278,14 +278,19 @@ func relayState(n *authority.Node, news relayNews, blind int) RelayState {
 		s.Health = HealthUnknown
 	}
 	switch s.Looks = looks(s.QUIC, s.TLS); {
+	case s.Looks == LooksUnreported && s.callsItselfBurned():
+		s.Looks = LooksBurned
 	case s.Looks != LooksBurned:
 	case s.Load.Fullness >= nearlyFull:
 		s.Looks = LooksFull
-	case s.TLS.failed() == 0 && s.blamesOnlyQUIC():
+	case s.TLS.failed() == 0 && s.blamesOnlyQUIC() && !s.callsItselfBurned():
 		s.Looks = LooksNoQUIC
 	}
 	return s
 }
+
+// callsItselfBurned reports the relay's own verdict, on which it would have moved if it could.
+func (s *RelayState) callsItselfBurned() bool { return s.Load.Stuck != "" }
 
 // staleness orders a relay's announcements. One from a machine that it has left counts
 // only if the machine that it is on has missed its turn.

@@ -90,7 +90,7 @@ func (s Survey) notes() (notes []string) {
 			blocked = append(blocked, r.Name)
 		}
 		if r.Looks == LooksNoQUIC {
-			notes = append(notes, fmt.Sprintf("%s fails clients over UDP only, so far. See that no firewall closes its UDP port %d.", r.Name, r.Addr.Port()))
+			notes = append(notes, fmt.Sprintf("%s fails clients over UDP, and none has reported on TCP yet. Either its address is blocked, or a firewall closes its UDP port %d.", r.Name, r.Addr.Port()))
 		}
 		if r.Load.Outdated {
 			outdated = append(outdated, r.Name)

@@ -23,20 +23,29 @@ const refusalWait = 300 * time.Millisecond
 // application returns the seat that stands for s until its session starts. Older
 // sessions answer it as they would answer s, by showing that their clients are there.
 func (s Seat) application() Seat {
-	return Seat{ID: s.ID ^ 1, Since: s.Since, Exit: s.Exit, Vacant: true}
+	return Seat{ID: s.ID ^ 1, Device: s.Device, Since: s.Since, Exit: s.Exit, Vacant: true}
 }
 
 // Apply asks whether a session may start, if it would take the seat s now. The caller must call Used
 // too, and asks again until the matter is settled. That is so once a keeper has shown that there is room,
 // or enough other devices have answered to fill it, or SeatWait has passed. Whoever is silent for that long
 // may have crashed, so the session starts, and Contest ends it if they answer later.
-// Applications that want the same place go in turn; see takeTurn.
+// Applications that want the same place go in turn; see takeTurn. A device that has a place need not wait for one.
 func (m *Meter) Apply(id fleet.AccountID, s Seat, limit int) (lost, settled bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	others := m.othersLocked(id, s)
+	crowded := len(others) >= maxSeats
+	if s.Follows != 0 {
+		if !crowded {
+			m.claimLocked(id, s)
+		}
+		return false, true
+	}
 	lost, _ = s.Contest(others, limit)
+	others = s.ofOtherDevices(others)
 	rivals, newest := occupied(others), int64(0)
+	free := limit - countDevices(rivals)
 	for _, o := range rivals {
 		newest = max(newest, o.Since)
 	}
@@ -44,13 +53,13 @@ func (m *Meter) Apply(id fleet.AccountID, s Seat, limit int) (lost, settled bool
 	first, had := m.seats.get(id)[s.application().ID]
 	overtaken := newest > first.newest || first.Since <= newest && newest < s.Since
 	if age := s.Since - first.Since; !had || first.distance != ownSeat || age < 0 || age > SeatLease.Milliseconds() || overtaken {
-		if !had && len(others) >= maxSeats {
+		if !had && crowded {
 			return lost, true
 		}
 		first = knownSeat{Seat: s.application(), tick: m.ticks, newest: newest}
 	}
-	yields := s.WasRefused && !lost && len(rivals) < limit && first.yields(s.Since)
-	awaited := first.takeTurn(claimsAt(s.Since, others), limit-len(rivals), lost || yields)
+	yields := s.WasRefused && !lost && free > 0 && first.yields(s.Since)
+	awaited := first.takeTurn(claimsAt(s.Since, others), free, lost || yields)
 	switch waited := time.Duration(s.Since-first.Since) * time.Millisecond; {
 	case lost:
 		settled = waited >= refusalWait
@@ -59,18 +68,25 @@ func (m *Meter) Apply(id fleet.AccountID, s Seat, limit int) (lost, settled bool
 		settled = waited >= claimLife
 	case waited >= SeatWait:
 		settled = true
-	case len(rivals) < limit:
+	case free > 0:
 		settled = m.keeps == nil || (first.answered || m.keeps(id)) && (waited >= refusalWait || m.quorum(id, first.told))
 	}
 	first.granted, first.refused = first.granted || settled && !lost, settled && lost
 	m.fileLocked(id, first)
-	if len(rivals) >= limit {
+	if free <= 0 {
 		awaited = append(awaited, rivals...)
 	}
 	for i := 0; i < len(awaited) && !settled && m.askExit != nil; i++ {
 		m.askExit(awaited[i].Exit, id) // it would take seconds to hear through the keepers
 	}
 	return lost && settled, settled
+}
+
+// claimLocked has newcomers wait for a session that is about to start, whose last may say goodbye first.
+func (m *Meter) claimLocked(id fleet.AccountID, s Seat) {
+	claim := knownSeat{Seat: s.application(), tick: m.ticks, granted: true}
+	claim.Claims = true
+	m.fileLocked(id, claim)
 }
 
 // yields reports whether an application must still leave a free place to the device that had it, which may only be changing exits.

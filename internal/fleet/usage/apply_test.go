@@ -170,17 +170,62 @@ func TestAnApplicationThatCameToNothingHoldsUpNobodyForLong(t *testing.T) {
 }
 
 func TestADeviceKeepsItsPlaceWhileItChangesExits(t *testing.T) {
-	expectAPlaceKeptFor(t, time.Second, true)
+	expectAPlaceKeptFor(t, time.Second)
 }
 
 func TestADeviceKeepsItsPlaceThoughItIsSlowToChangeExits(t *testing.T) {
-	testkit.KnownIssue(t, `had been refused took it after 1\.7\d*s`, "a device beyond an account's limit can be served while another is offline, or slow to change exits")
-	expectAPlaceKeptFor(t, 3*time.Second, true)
+	expectAPlaceHeldThroughAMove(t, Seat{ID: 4, Device: 8, WasRefused: true})
 }
 
 func TestADeviceKeepsItsPlaceFromAClientOfAnEarlierRelease(t *testing.T) {
-	testkit.KnownIssue(t, `had been refused took it after 0s`, "a client of an earlier release does not say that it was refused, and can take the place of a device that is changing exits")
-	expectAPlaceKeptFor(t, time.Second, false)
+	expectAPlaceHeldThroughAMove(t, Seat{ID: 4})
+}
+
+// expectAPlaceHeldThroughAMove has another device ask throughout a move of two minutes, in which the old session answers roll calls.
+func expectAPlaceHeldThroughAMove(t *testing.T, extra Seat) {
+	var m Meter
+	old, now := Seat{ID: 2, Device: 7, Since: 1000, Vacant: true, Kept: true}, int64(9000)
+	for ; now < 129_000; now += 10 {
+		_, until := old.Contest(m.Sit(ada.ID, old), 1)
+		old.Until, extra.Since = max(old.Until, until), now
+		if lost, settled := m.Apply(ada.ID, extra, 1); settled && !lost {
+			t.Fatalf("another device took it after %v", time.Duration(now-9000)*time.Millisecond)
+		}
+	}
+	next := Seat{ID: 6, Device: old.Device, Follows: old.ID, Since: now}
+	if lost, settled := m.Apply(ada.ID, next, 1); lost || !settled {
+		t.Errorf("for its next session, lost is %t, and settled %t", lost, settled)
+	}
+	next.Since = old.Since
+	if lost, _ := next.Contest(m.Sit(ada.ID, next), 1); lost {
+		t.Error("its next session lost to its last")
+	}
+}
+
+func TestADevicesSessionsCountAsOne(t *testing.T) {
+	for name, device := range map[string]uint64{"the last names its device": 7, "the last is at an exit of an earlier release": 0} {
+		last := Seat{ID: 2, Device: device, Since: 1000, Until: 30000}
+		next := Seat{ID: 6, Device: 7, Follows: last.ID, Since: 1000, Until: 30000}
+		second := Seat{ID: 4, Device: 8, Since: 2000}
+		if lost, _ := next.Contest([]Seat{last}, 1); lost {
+			t.Errorf("when %s, it keeps the next out", name)
+		}
+		if lost, _ := second.Contest([]Seat{last, next}, 2); lost {
+			t.Errorf("when %s, the two fill a limit of two", name)
+		}
+		if lost, _ := second.Contest([]Seat{last, next}, 1); !lost {
+			t.Errorf("when %s, the two leave room under a limit of one", name)
+		}
+	}
+}
+
+func TestANewcomerWaitsForTheNextSessionOfADeviceThatHasLeftItsLast(t *testing.T) {
+	var m Meter
+	m.Apply(ada.ID, Seat{ID: 6, Device: 7, Follows: 2, Since: 5000}, 1)
+	m.Sit(ada.ID, Seat{ID: 2, Device: 7, Since: 1000, Vacant: true})
+	if _, settled := m.Apply(ada.ID, Seat{ID: 4, Device: 8, Since: 5100}, 1); settled {
+		t.Error("it did not wait")
+	}
 }
 
 func meterWithAPlaceJustLeft() *Meter {
@@ -192,10 +237,10 @@ func meterWithAPlaceJustLeft() *Meter {
 	return m
 }
 
-func expectAPlaceKeptFor(t *testing.T, move time.Duration, saysRefused bool) {
+func expectAPlaceKeptFor(t *testing.T, move time.Duration) {
 	m, now := meterWithAPlaceJustLeft(), int64(9000)
 	for ; now < 9000+move.Milliseconds(); now += 10 {
-		if lost, settled := m.Apply(ada.ID, Seat{ID: 4, Since: now, WasRefused: saysRefused}, 1); settled && !lost {
+		if lost, settled := m.Apply(ada.ID, Seat{ID: 4, Since: now, WasRefused: true}, 1); settled && !lost {
 			t.Errorf("a device that had been refused took it after %v", time.Duration(now-9000)*time.Millisecond)
 			return
 		}

@@ -23,19 +23,30 @@ const (
 // A Seat is one session's claim to count among its account's devices. Its times are in Unix milliseconds.
 // Exits' clocks may differ, which changes only who wins.
 type Seat struct {
-	ID    uint64 `json:"id"`
-	Since int64  `json:"since"`
+	ID uint64 `json:"id"`
+	// Device is the same in all the seats of one device, which count as one. Programs of earlier releases leave it out.
+	Device uint64 `json:"device,omitempty"`
+	// Follows is the seat from which this one has its place, if any. It links the two if that has no Device.
+	Follows uint64 `json:"follows,omitempty"`
+	// Since is when the device took its place, which may have been in an earlier session.
+	Since int64 `json:"since"`
 	// Until says which younger seats must give way to this one: those that were taken by then.
 	Until int64 `json:"until,omitempty"`
 	// Exit has the session, and so is the first to know whether its client is still there.
 	Exit fleet.NodeID `json:"exit,omitempty"`
-	// A Vacant seat keeps nobody out. Its session no longer counts, or has only applied to start.
+	// A Vacant seat's session may not be the one in which its device opens streams, or has only applied to start.
 	Vacant bool `json:"vacant,omitempty"`
+	// Kept says that a Vacant seat still holds its device's place, as during a move.
+	// Exits of earlier releases ignore that, as they must, since they would count the device twice.
+	Kept bool `json:"kept,omitempty"`
 	// Claims marks an application that has been granted, or may be at any moment.
 	Claims bool `json:"claims,omitempty"`
 	// WasRefused is for Apply, and says that the client has had no session since it was last refused.
 	WasRefused bool `json:"-"`
 }
+
+// Counts reports whether s can keep another device out.
+func (s Seat) Counts() bool { return !s.Vacant || s.Kept }
 
 // Before reports whether s is the older.
 func (s Seat) Before(o Seat) bool {
@@ -49,19 +60,43 @@ const SeatLease = 30 * time.Second
 // Otherwise it should hold until the time returned, once its client has shown that it is still there. A seat whose
 // client has crashed never does, so it cannot keep that client's next session out.
 func (s Seat) Contest(others []Seat, limit int) (lost bool, until int64) {
-	ahead, taken := 0, len(occupied(others))
+	others = s.ofOtherDevices(others)
+	taken := countDevices(occupied(others))
+	var ahead []Seat
 	for _, o := range others {
-		if o.Before(s) && o.Until >= s.Since && !o.Vacant {
-			ahead++
-		} else if s.Before(o) && (taken >= limit || o.Vacant && taken+1 >= limit) {
+		if o.Before(s) && o.Until >= s.Since && o.Counts() {
+			ahead = append(ahead, o)
+		} else if s.Before(o) && (taken >= limit || !o.Counts() && taken+1 >= limit) {
 			until = max(until, o.Since+SeatLease.Milliseconds())
 		}
 	}
-	return ahead >= limit, until
+	return countDevices(ahead) >= limit, until
 }
 
 func occupied(seats []Seat) []Seat {
-	return slices.DeleteFunc(slices.Clone(seats), func(s Seat) bool { return s.Vacant })
+	return slices.DeleteFunc(slices.Clone(seats), func(s Seat) bool { return !s.Counts() })
+}
+
+// ofOtherDevices leaves out the seats of s's own device, and those that name no device and have passed their places on.
+func (s Seat) ofOtherDevices(seats []Seat) []Seat {
+	followed := map[uint64]bool{s.Follows: true}
+	for _, o := range occupied(seats) {
+		followed[o.Follows] = true
+	}
+	return slices.DeleteFunc(slices.Clone(seats), func(o Seat) bool {
+		if o.Device == 0 {
+			return followed[o.ID]
+		}
+		return o.Device == s.Device
+	})
+}
+
+func countDevices(seats []Seat) int {
+	devices := map[uint64]bool{}
+	for _, s := range seats {
+		devices[cmp.Or(s.Device, s.ID)] = true
+	}
+	return len(devices)
 }
 
 // Seats are those of some accounts.
@@ -111,7 +146,7 @@ func (m *Meter) Cede(id fleet.AccountID, s Seat) {
 func (m *Meter) othersLocked(id fleet.AccountID, s Seat) (others []Seat) {
 	known := m.seats.get(id)
 	for _, o := range known {
-		if _, started := known[o.application().ID]; o.ID != s.ID && o.ID != s.application().ID && (!started || !o.Vacant) {
+		if _, started := known[o.application().ID]; o.ID != s.ID && o.ID != s.application().ID && (!started || o.Counts()) {
 			others = append(others, o.Seat)
 		}
 	}

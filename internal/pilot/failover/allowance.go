@@ -23,10 +23,15 @@ func (s *Session) handleAllowance(now Time, body []byte) {
 	}
 }
 
-// unseat tells the exit not to count s against its account's limits on sessions and devices. That cannot be undone.
+// unseat tells the exit not to count s against its account's limit on sessions, which cannot be undone.
+// It goes on holding the device's place, unless the client has left that account.
 func (s *Session) unseat(now Time) {
 	s.unseated = true
-	s.Core.SetNote(now, join.NoteFormer, nil)
+	if s.Superseded() {
+		s.Core.SetNote(now, join.NoteFormer, nil)
+	} else {
+		s.Core.SetNote(now, join.NoteFormer, []byte(join.SameAccount))
+	}
 }
 
 // unseatFormerAccounts lets the links that the client has left serve again, here or on another

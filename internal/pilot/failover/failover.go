@@ -99,9 +99,11 @@ type Manager struct {
 	stopBy         Time   // when streams that are still finishing are cut
 	refusal        string // why exits last turned the account away
 	lockout        lockout
-	expired        bool   // the last session expired, and no new one has started
-	expiredAt      Time   // when one last did
-	sent, received uint64 // the payload of sessions that are gone
+	place          place
+	deviceSecret   [32]byte // see deviceFor
+	expired        bool     // the last session expired, and no new one has started
+	expiredAt      Time     // when one last did
+	sent, received uint64   // the payload of sessions that are gone
 }
 
 // New returns a Manager that is about to start a session.
@@ -166,6 +168,7 @@ func (m *Manager) Review(now Time) {
 		m.troubled = m.troubled || s.Troubled && !s.rests(now)
 	}
 	m.logDrains()
+	m.reviewPlace(now)
 	if m.troubled && !was {
 		m.answers.interrupt(now)
 	}

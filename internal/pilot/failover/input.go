@@ -30,7 +30,7 @@ func (s owner) Hello(exit uint16, intent join.Intent) ([32]byte, join.Hello, boo
 		h.FinalsFrom = s.search.candidate(exit).finalsFrom()
 	}
 	h.WasRefused = intent == join.Start && s.m.refusal != ""
-	h.Ballot = s.m.host.Ballot()
+	h.Ballot, h.Place = s.m.host.Ballot(), s.placeIn(intent)
 	key, ok := s.m.dir.Key(exit)
 	return key, h, ok
 }
@@ -91,7 +91,7 @@ func (s *Session) handleResumeAnswer(now Time, j *joiner.Join, w join.Welcome, k
 		s.handleSearchAnswer(now, j, w, keys)
 	case join.Refused:
 		s.m.refusal = w.Reason
-		s.end(now, report.SessionLost, session.ReasonRevoked, nil, w.Reason)
+		s.end(now, report.SessionLost, session.ReasonForRefusal(w.EndsAccount()), nil, w.Reason)
 	default:
 		s.heard, s.lost, s.notBefore = now, now, now+s.m.retryWait(w)
 	}
@@ -157,6 +157,10 @@ func (s *Session) HandleNote(now Time, kind session.NoteKind, body []byte) {
 		}
 	case join.NoteRevoked:
 		s.revoke(now, printable(body))
+	case join.NotePlace:
+		s.takePlace(now, body)
+	case join.NoteTurnedAway:
+		s.turnAway(now, printable(body))
 	case join.NoteAllowance:
 		s.handleAllowance(now, body)
 	case join.NoteWarning:

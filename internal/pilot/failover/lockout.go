@@ -26,7 +26,7 @@ type lockout struct {
 
 // lockOut resets every stream, and has every session begin again. All but the last then leave.
 func (m *Manager) lockOut(now Time, reason string) {
-	m.lockout, m.refusal = lockout{on: true}, reason
+	m.lockout, m.refusal, m.place = lockout{on: true}, reason, place{}
 	m.host.Log(report.Event{Name: report.SessionRefused, Reason: reason})
 	for _, s := range m.sessions {
 		s.Detach(now)

@@ -42,7 +42,8 @@ type search struct {
 	unneeded time.Duration // until then, in the same answers, no stream was waiting to be sent
 	pause    Time          // a new round waits until then
 	refused  bool          // some exit refused the account in this round
-	lapsed   bool          // the last to do so said that it has ended
+	ended    bool          // one said that it has ended
+	lapsed   bool          // the last to refuse said that it has run out
 	reached  bool          // some exit was silent in this round, though relays reached it
 	barred   bool          // one did in the last, and none accepted it
 	rounds   int
@@ -268,7 +269,7 @@ func (s *Session) endRound(now Time) {
 		// Waiting would not help the user, who needs to see why.
 		s.m.host.Log(report.Event{Name: report.SessionRefused, Reason: s.m.refusal})
 		if !s.m.host.OnTrial() { // or they go back to the link before
-			s.Core.Fail(now, session.ReasonRevoked)
+			s.Core.Fail(now, session.ReasonForRefusal(q.ended))
 		}
 		pause *= 8
 	}
@@ -326,6 +327,7 @@ func (s *Session) handleSearchAnswer(now Time, j *joiner.Join, w join.Welcome, k
 		}
 	case join.Refused, join.Revoked:
 		c.done, q.refused, q.lapsed, s.m.refusal = true, true, w.Lapsed, w.Reason
+		q.ended = q.ended || w.EndsAccount()
 		s.deny(c.exit)
 	default:
 		c.done = true

@@ -86,7 +86,11 @@ type identity struct {
 
 func (m *Manager) newIdentity() identity {
 	secret := binary.LittleEndian.AppendUint64(nil, m.rng.Uint64())
-	key := join.NewSessionKey(sha256.Sum256(binary.LittleEndian.AppendUint64(secret, m.rng.Uint64())))
+	secret = binary.LittleEndian.AppendUint64(secret, m.rng.Uint64())
+	if m.deviceSecret == [32]byte{} {
+		m.deviceSecret = sha256.Sum256(append([]byte("larchway device"), secret...))
+	}
+	key := join.NewSessionKey(sha256.Sum256(secret))
 	return identity{key, key.Session(), m.dir.Account(), m.host.Terms(), m.dir.Token(), m.dir.Prove(key.Session())}
 }
 
