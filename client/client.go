@@ -14,6 +14,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -38,7 +39,8 @@ import (
 const (
 	// DefaultMemoryLimit is Config.MemoryLimit when that is zero.
 	DefaultMemoryLimit = 20 << 20
-	// MaxStreams is how many streams may be open. A dial beyond that fails at once.
+	// MaxStreams is how many streams may be open with the default MemoryLimit. A dial
+	// beyond that fails at once. See [Client.StreamLimit].
 	MaxStreams = session.MaxStreams
 
 	minMemoryLimit = 256 << 10
@@ -83,6 +85,7 @@ type Config struct {
 	// They use more than the default only while the link is fast and long enough to
 	// need it: 256 MiB serves 500 Mbit/s at heavy loss. The default suits a phone.
 	// When dozens are busy at once they get less of it, down to a quarter.
+	// Each 10 KiB beyond the default also allows one more stream, up to 20,480.
 	MemoryLimit int64
 }
 
@@ -115,6 +118,8 @@ type Client struct {
 	// lingering flows are closed here, and not yet at the exit. The oldest is first.
 	lingering []session.FlowID
 
+	connPlaces, flowPlaces places
+
 	closeOnce sync.Once
 }
 
@@ -146,6 +151,8 @@ func New(config Config) (*Client, error) {
 		conns:   make(map[*Conn]struct{}),
 		flows:   make(map[session.FlowID]*PacketConn),
 	}
+	c.connPlaces = newPlaces("connections", c.StreamLimit())
+	c.flowPlaces = newPlaces("UDP sockets", MaxPacketConns)
 	start := pilot.Config{SaveData: config.SaveData, Standby: config.Uplinks != UplinksPreferred, Both: config.Uplinks == UplinksBoth, Invite: invite, Pool: c.pool}
 	rand.Read(start.Seed[:])
 	if config.StateDir != "" {
@@ -171,7 +178,9 @@ func (c *Client) Status() Status {
 	now := c.lock()
 	defer c.unlock(now)
 	c.driver.Drive(now)
-	return c.pilot.Status(now, time.Now())
+	status := c.pilot.Status(now, time.Now())
+	status.Warning = cmp.Or(c.connPlaces.notice(now), c.flowPlaces.notice(now), status.Warning)
+	return status
 }
 
 // ExitReachesIPv6 reports whether the exit can connect to IPv6 addresses. It is

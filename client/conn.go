@@ -27,6 +27,7 @@ type Conn struct {
 	deadlines
 	to      dest.Addr
 	source  string
+	user    session.User
 	writing sync.Mutex // keeps the bytes of one Write together
 
 	// Client.mu guards the rest.
@@ -64,7 +65,7 @@ func (c *Client) DialContext(ctx context.Context, network, address string) (net.
 }
 
 func (c *Client) dial(ctx context.Context, to dest.Addr) (*Conn, error) {
-	conn := &Conn{deadlines: deadlines{client: c}, to: to}
+	conn := &Conn{deadlines: deadlines{client: c}, to: to, user: userOf(ctx)}
 	conn.source, _ = ctx.Value(sourceKey{}).(string)
 
 	now := c.lock()
@@ -72,7 +73,10 @@ func (c *Client) dial(ctx context.Context, to dest.Addr) (*Conn, error) {
 	if err := cmp.Or(ctx.Err(), c.pilot.Admit(now)); err != nil {
 		return nil, err
 	}
-	if len(c.conns) >= MaxStreams && !c.releaseLingeringLocked(now) {
+	if !c.connPlaces.admits(conn.user) {
+		c.releaseLingeringLocked(now, conn.user)
+	}
+	if !c.connPlaces.take(now, conn.user) {
 		return nil, ErrTooManyStreams
 	}
 	c.conns[conn] = struct{}{}
@@ -90,12 +94,13 @@ func (c *Conn) openLocked(now pilot.Time) bool {
 		return c.stream != nil
 	}
 	c.opener.Stop()
-	stream, err := c.client.pilot.Open(now, c.to.Append(nil))
+	stream, err := c.client.pilot.Open(now, c.opening())
 	if err != nil {
 		c.abortLocked(now, session.ReasonRevoked) // Close leaves no Conn unopened
 		return false
 	}
 	c.stream, stream.User = stream, c
+	stream.SetUser(c.user)
 	c.readers.wake() // so that they ask the stream, which only then tells of arrivals
 	return true
 }

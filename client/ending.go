@@ -337,7 +337,10 @@ func (c *Conn) endLocked() {
 	c.done.release()
 	c.settled.release()
 	c.watchOrphanLocked()
-	delete(c.client.conns, c)
+	if _, counted := c.client.conns[c]; counted {
+		delete(c.client.conns, c)
+		c.client.connPlaces.release(c.user)
+	}
 	c.readers.wake()
 	c.writers.wake()
 }
@@ -378,19 +381,18 @@ func (c *Conn) releaseLocked(now pilot.Time) {
 	c.abortLocked(now, session.ReasonAborted)
 }
 
-// releaseLingeringLocked makes room for a stream, if it can, by ending the one
-// that has lingered longest.
-func (c *Client) releaseLingeringLocked(now pilot.Time) bool {
+// releaseLingeringLocked makes room for a user's stream, if it can, by ending that user's
+// one that has lingered longest.
+func (c *Client) releaseLingeringLocked(now pilot.Time, user session.User) {
 	var oldest *Conn
 	for conn := range c.conns {
-		if conn.lingers() && (oldest == nil || conn.deliveredAt.Before(oldest.deliveredAt)) {
+		if conn.user == user && conn.lingers() && (oldest == nil || conn.deliveredAt.Before(oldest.deliveredAt)) {
 			oldest = conn
 		}
 	}
 	if oldest != nil {
 		oldest.releaseLocked(now)
 	}
-	return oldest != nil
 }
 
 // WaitDelivered waits until the upload has been ended, and the destination's TCP

@@ -43,6 +43,7 @@ var ErrEvicted = errors.New("the exit has no room for this UDP socket")
 type PacketConn struct {
 	deadlines
 	flow    session.FlowID
+	user    session.User
 	queue   [][]byte // each begins with its source
 	queued  int      // bytes
 	err     error    // set once closed
@@ -62,11 +63,12 @@ func (c *Client) ListenPacket(ctx context.Context) (net.PacketConn, error) {
 	if err := cmp.Or(ctx.Err(), c.pilot.Admit(now)); err != nil {
 		return nil, &net.OpError{Op: "listen", Net: "udp", Err: err}
 	}
-	if len(c.flows) >= MaxPacketConns {
+	user := userOf(ctx)
+	if !c.flowPlaces.take(now, user) {
 		return nil, &net.OpError{Op: "listen", Net: "udp", Err: ErrTooManyPacketConns}
 	}
 	c.lastFlow++
-	pc := &PacketConn{deadlines: deadlines{client: c}, flow: c.lastFlow}
+	pc := &PacketConn{deadlines: deadlines{client: c}, flow: c.lastFlow, user: user}
 	c.flows[pc.flow] = pc
 	return pc, nil
 }
@@ -182,7 +184,10 @@ func (c *Client) closeFlowLaterLocked(now pilot.Time, flow session.FlowID, by pi
 func (pc *PacketConn) failLocked(err error) {
 	pc.err, pc.queue = err, nil
 	pc.clearLocked()
-	delete(pc.client.flows, pc.flow)
+	if pc.client.flows[pc.flow] != nil {
+		delete(pc.client.flows, pc.flow)
+		pc.client.flowPlaces.release(pc.user)
+	}
 }
 
 func (c *Client) failFlowsLocked() {

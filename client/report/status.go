@@ -27,7 +27,8 @@ type Status struct {
 	Time   time.Time `json:"time"`
 	State  State     `json:"state"`
 	Detail string    `json:"detail"` // State in one sentence, for a person
-	// Warning says that the account will soon expire or reach its quota. The status of
+	// Warning says that the account will soon expire or reach its quota, or that connections are refused
+	// because too many are open. The status of
 	// "larchway client --tun" may say instead that another firewall keeps guests offline.
 	Warning string `json:"warning,omitempty"`
 	// Allowance is zero for an account with neither a quota nor an expiry.

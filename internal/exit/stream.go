@@ -73,9 +73,12 @@ func (s *live) openStream(now session.Time, core *session.Stream) {
 	x.stats.streamsOpened.Add(1)
 
 	nothing := egress.Delivery{Exact: true}
-	to, rest, err := dest.Decode(core.Destination())
+	to, user, err := dest.Decode(core.Destination())
+	if len(user) == 1 {
+		core.SetUser(session.User(user[0]))
+	}
 	switch {
-	case err != nil || len(rest) > 0:
+	case err != nil || len(user) > 1:
 		st.reset(now, session.ReasonUnreachable, nothing)
 	case s.told.revoked:
 		st.reset(now, s.told.refusal, nothing)

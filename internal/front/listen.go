@@ -151,10 +151,22 @@ func (c *Conn) WaitReadable() error {
 // reset when it returns.
 type Handler func(ctx context.Context, c *Conn)
 
+// A Listener says how many connections to serve at once.
+type Listener struct {
+	Most int
+	// Crowded, if set, is called for each that is refused, because of Most or for want of descriptors.
+	Crowded func()
+}
+
+// Serve is that of a Listener with room for MaxConns.
+func Serve(ctx context.Context, l *net.TCPListener, handle Handler) {
+	Listener{Most: MaxConns}.Serve(ctx, l, handle)
+}
+
 // Serve gives each connection on l to handle. When ctx ends it takes those that are
 // queued and closes l. It resets the connections that have no upload to finish, and
 // returns once the handlers have.
-func Serve(ctx context.Context, l *net.TCPListener, handle Handler) {
+func (room Listener) Serve(ctx context.Context, l *net.TCPListener, handle Handler) {
 	stopped, giveUp := context.WithCancel(context.Background())
 	defer giveUp()
 	defer context.AfterFunc(ctx, func() {
@@ -166,7 +178,7 @@ func Serve(ctx context.Context, l *net.TCPListener, handle Handler) {
 	tcpsock.SmallSegments(l)
 	var handlers sync.WaitGroup
 	defer handlers.Wait()
-	var open atomic.Int32
+	var open atomic.Int64
 	for {
 		tcp, err := l.AcceptTCP()
 		if errors.Is(err, net.ErrClosed) {
@@ -181,11 +193,16 @@ func Serve(ctx context.Context, l *net.TCPListener, handle Handler) {
 		if err != nil {
 			continue
 		}
-		if open.Load() >= MaxConns+spareConns || !leaves(raw, ownDescriptors) {
+		crowded := open.Load() >= int64(room.Most) || !leaves(raw, ownDescriptors+spareConns)
+		if crowded && room.Crowded != nil {
+			room.Crowded()
+		}
+		if open.Load() >= int64(room.Most+spareConns) || !leaves(raw, ownDescriptors) {
 			_ = sock.Abort()
 			continue
 		}
-		c := &Conn{Conn: sock, HandshakeBy: time.Now().Add(HandshakeTimeout), stopping: ctx, crowded: open.Add(1) > MaxConns || !leaves(raw, ownDescriptors+spareConns)}
+		open.Add(1)
+		c := &Conn{Conn: sock, HandshakeBy: time.Now().Add(HandshakeTimeout), stopping: ctx, crowded: crowded}
 		handlers.Go(func() {
 			defer open.Add(-1)
 			_ = c.LimitUnsent(maxUnsent)

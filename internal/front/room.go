@@ -9,9 +9,11 @@ import (
 	"larchway.example/larchway/internal/base/dest"
 )
 
-// MaxConns bounds the connections that one listener serves at once. It is above
-// the limit on streams, since a connection may be idle or outlast its stream.
-const MaxConns = 2 * client.MaxStreams
+// MaxConns bounds the connections that one listener serves at once, for a client with the usual limit on streams.
+const MaxConns = ConnsPerStream * client.MaxStreams
+
+// ConnsPerStream is above one, since a connection may be idle or outlast its stream.
+const ConnsPerStream = 2
 
 // The system gives out the lowest free descriptor. So if applications are denied
 // the highest, those are always there for the client itself.

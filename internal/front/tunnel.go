@@ -43,7 +43,7 @@ func (t Tunnel) Dial(ctx context.Context, to dest.Addr) (Stream, error) {
 
 // Associate implements Network.
 func (t Tunnel) Associate(ctx context.Context, receive Receiver) (Association, error) {
-	f := &flow{client: t.Client, receive: receive}
+	f := &flow{client: t.Client, receive: receive, reopening: context.WithoutCancel(ctx)}
 	f.evicted, _ = ctx.Value(evictionKey{}).(func())
 	if _, err := f.socket(ctx); err != nil {
 		return nil, err
@@ -57,6 +57,8 @@ type flow struct {
 	client  Client
 	receive Receiver
 	evicted func() // may be nil
+	// reopening says whose its later sockets are.
+	reopening context.Context
 
 	mu     sync.Mutex
 	pc     net.PacketConn // nil once it has ended
@@ -91,7 +93,7 @@ func (f *flow) socket(ctx context.Context) (net.PacketConn, error) {
 }
 
 func (f *flow) Send(to dest.Addr, p []byte) {
-	if pc, err := f.socket(context.Background()); err == nil {
+	if pc, err := f.socket(f.reopening); err == nil {
 		_, _ = pc.WriteTo(p, to)
 	}
 }

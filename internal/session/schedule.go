@@ -4,8 +4,6 @@ import (
 	"math"
 	"slices"
 	"time"
-
-	"larchway.example/larchway/internal/base/ring"
 )
 
 // classLimits sort streams by how much they have sent in their current flight.
@@ -28,8 +26,9 @@ const (
 
 // schedule decides whose bytes go next. In the first class streams go in the
 // order that they came. In the others, and in all at a crawl, they take turns.
+// Within each class, the users of a shared session take turns too.
 type schedule struct {
-	classes  [bulkClass + 1]ring.Queue[*Stream]
+	classes  [bulkClass + 1]classQueue
 	turn     int
 	ordered  bool // the paths in use are Ordered
 	crawling bool
@@ -39,6 +38,7 @@ type schedule struct {
 // place is a stream's standing in the schedule.
 type place struct {
 	queued bool
+	user   User
 	class  int     // the queue that it is in
 	flight float64 // bytes, decayed
 	sentAt Time
@@ -73,7 +73,7 @@ func (q *schedule) add(st *Stream) {
 		p.sentAt = st.s.now
 	}
 	p.queued, p.class = true, st.class()
-	q.classes[p.class].Push(st)
+	q.classes[p.class].push(st)
 }
 
 // SendsShort reports whether a short flight or its repair waits to be sent, so
@@ -107,8 +107,8 @@ func (q *schedule) first() int {
 func (q *schedule) peek() *Stream {
 	first := q.first()
 	for i := range q.classes {
-		for c := &q.classes[(first+i)%len(q.classes)]; c.Len() > 0; c.Pop().place.queued = false {
-			if st := *c.At(0); st.sendable() {
+		for c := &q.classes[(first+i)%len(q.classes)]; c.Len() > 0; c.pop().place.queued = false {
+			if st := c.front(); st.sendable() {
 				return st
 			}
 		}
@@ -123,9 +123,11 @@ func (q *schedule) served(st *Stream, n int) {
 		q.ration.spend(st.s.now)
 	}
 	p.flight, p.sentAt = min(p.flight+float64(n), 4*classLimits[bulkClass-1]), st.s.now
+	from := &q.classes[p.class]
 	if class := st.class(); class > 0 || q.crawling {
-		q.classes[p.class].Pop()
+		from.pop()
 		p.class = class
-		q.classes[class].Push(st)
+		q.classes[class].push(st)
 	}
+	from.endTurn(p.user)
 }

@@ -20,6 +20,9 @@ var (
 // counting against MaxStreams. They pile up only while the standby is silent.
 const maxLingering = 4096
 
+// MaxFurtherStreams is the most that AllowFurtherStreams adds to MaxStreams.
+const MaxFurtherStreams = 9 * MaxStreams
+
 // earlyCost is what a stream can hold before its open arrives: a floor, and itself.
 const earlyCost = StreamFloor + 1<<10
 
@@ -29,6 +32,7 @@ type streamLimit struct {
 	held    bool     // the client opens none for now
 	// The rest is the exit's.
 	limit     StreamID
+	further   StreamID // may be opened beyond limit
 	highest   StreamID
 	lingering int
 	signal    *signal
@@ -39,8 +43,16 @@ func newStreamLimit(first StreamID) streamLimit {
 }
 
 func (l *streamLimit) offer() StreamID {
-	l.offered = l.limit
-	return l.limit
+	l.offered = max(l.offered, l.limit+l.further)
+	return l.offered
+}
+
+// AllowFurtherStreams lets the client have n streams open beyond MaxStreams, in place of the last
+// call's n. The exit gives the number that it has found room for, since MaxStreams only
+// bounds what a client can make it hold unasked.
+func (s *Session) AllowFurtherStreams(n int) {
+	s.streamLimit.further = StreamID(min(n, MaxFurtherStreams))
+	s.streamLimit.tell(s)
 }
 
 // review releases the place of a stream that only waits for the exit's confirm.
@@ -60,7 +72,7 @@ func (l *streamLimit) release(st *Stream) {
 }
 
 func (l *streamLimit) tell(s *Session) {
-	if l.limit > l.offered && l.offered < l.highest+MaxStreams*3/4 {
+	if l.limit+l.further > l.offered && l.offered < l.highest+MaxStreams*3/4 {
 		s.raiseLazily(l.signal)
 	}
 }

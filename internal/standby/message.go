@@ -103,7 +103,7 @@ func (m *Message) Append(dst []byte) []byte {
 }
 
 // maxStreams is several times what one record of a session can name.
-const maxStreams = 1 << 15
+const maxStreams = 1 << 17
 
 var errMalformed = errors.New("standby: malformed message")
 

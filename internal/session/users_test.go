@@ -1,0 +1,65 @@
+package session_test
+
+import (
+	"testing"
+	"time"
+
+	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/lab/model"
+	"larchway.example/larchway/internal/session"
+)
+
+func TestUsersTakeEqualTurnsHoweverManyStreamsTheyHave(t *testing.T) {
+	w := world(t, "clean", 1)
+	p := w.Connect(2)
+	var conns []*model.Conn
+	for range 9 {
+		conns = append(conns, p.Open())
+	}
+	p.Client.Flush()
+	w.Run(time.Second)
+	modest := conns[0]
+	modest.Origin.Stream.SetUser(1)
+	for _, c := range conns {
+		c.Origin.Send(1 << 30)
+	}
+	read := func() (all uint64) {
+		for _, c := range conns {
+			all += c.App.Read
+		}
+		return all
+	}
+	w.Run(10 * time.Second)
+	own, all := modest.App.Read, read()
+	w.Run(5 * time.Second)
+	if share := float64(modest.App.Read-own) / float64(read()-all); share < 0.45 || share > 0.55 {
+		t.Errorf("one stream got %.2f of the link beside another user's eight", share)
+	}
+}
+
+func TestTwentyThousandStreamsAreCarriedOnceTheExitHasRoom(t *testing.T) {
+	testkit.Slow(t)
+	const streams = 20_000
+	w := world(t, "clean,rate-down=200M,rate-up=200M,loss=5%", 2)
+	p := w.Connect(2)
+	answered := 0
+	for range streams {
+		p.Open().Ask(10, 10, func() { answered++ })
+	}
+	p.Client.Flush()
+	w.Run(3 * time.Second)
+	if answered != session.MaxStreams {
+		t.Fatalf("%d streams were served before the exit allowed more", answered)
+	}
+	for range 200 {
+		p.Exit.AllowFurtherStreams(p.Exit.Stats().Streams)
+		p.Exit.Flush()
+		w.Run(100 * time.Millisecond)
+	}
+	var waits model.Waits
+	p.Fetch(&waits)
+	w.Run(time.Second)
+	if answered != streams || waits[0] > 500*time.Millisecond {
+		t.Errorf("%d streams were served, and a fetch beside them took %v", answered, waits[0])
+	}
+}
