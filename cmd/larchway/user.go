@@ -9,10 +9,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/skip2/go-qrcode"
 	"github.com/spf13/cobra"
 
-	"larchway.example/larchway/internal/base/statefile"
+	"larchway.example/larchway/internal/cli"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/fleet/service/api"
@@ -89,30 +88,12 @@ and prints no link if none does.`,
 
 // inviteFlags adds the flags for QR codes, and returns what prints an invite.
 func inviteFlags(cmd *cobra.Command) func(*authority.Authority, *fleet.Invite) error {
-	inTerminal := withJSON(cmd).Flags().Bool("qr", false, "also draw the link as a QR code, on standard error")
-	pngPath := cmd.Flags().String("qr-png", "", "also write the link as a QR code to this new PNG `file`")
+	draw := cli.QRFlags(withJSON(cmd), "link")
 	return func(a *authority.Authority, invite *fleet.Invite) error {
-		if err := printInvite(cmd, a, invite); err != nil || !*inTerminal && *pngPath == "" {
+		if err := printInvite(cmd, a, invite); err != nil {
 			return err
 		}
-		code, err := qrcode.New(invite.String(), qrcode.Low)
-		if err != nil {
-			return fmt.Errorf("the link is good, but makes no QR code: %w", err)
-		}
-		if *inTerminal {
-			fmt.Fprint(cmd.ErrOrStderr(), code.ToSmallString(false))
-		}
-		if *pngPath == "" {
-			return nil
-		}
-		png, err := code.PNG(-8) // pixels a module
-		if err == nil {
-			err = statefile.Create(*pngPath, png)
-		}
-		if err != nil {
-			return fmt.Errorf("the link is good, but its QR code was not written: %w", err)
-		}
-		return nil
+		return draw(invite.String())
 	}
 }
 

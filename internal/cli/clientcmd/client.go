@@ -2,6 +2,7 @@ package clientcmd
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log"
@@ -15,6 +16,7 @@ import (
 
 	"larchway.example/larchway/internal/base/spool"
 	"larchway.example/larchway/internal/dial/uplink"
+	"larchway.example/larchway/internal/front"
 	"larchway.example/larchway/internal/front/core"
 	"larchway.example/larchway/internal/front/daemon"
 	"larchway.example/larchway/internal/front/routes"
@@ -48,50 +50,60 @@ relink, the file or variable counts again only once its link has changed.`,
 			if err := checkPasswordFlag(cmd); err != nil {
 				return err
 			}
-			// Standard input cannot be interrupted, but Ctrl-C must still work.
-			read := make(chan error, 1)
-			go func() { read <- f.read(args) }()
-			select {
-			case err := <-read:
-				if err != nil {
-					return err
-				}
-			case <-cmd.Context().Done():
-				return nil
-			}
-			core.TuneRuntime()
-			lines := spool.New(cmd.ErrOrStderr())
-			defer lines.Close()
-			f.Log = log.New(lines, "", log.Ltime)
-			f.Unblock = "sudo " + cmd.Root().Name() + " kill-switch off"
-			return f.run(cmd.Context())
+			return f.readAndRun(cmd, args)
 		},
 	}
+	f.addSessionFlags(cmd)
 	flags := cmd.Flags()
-	flags.StringVar(&f.inviteFile, "invite-file", "", "read the invite from `FILE` (- for standard input)")
 	flags.StringVar(&f.Listen, "listen", "127.0.0.1:1080", "the proxy's `ADDRESS`; one that is not loopback needs a password")
-	flags.StringVar(&f.StateDir, "state", "", stateUsage)
-	flags.StringVar(&f.EventsFile, "events", "", "append events to `FILE`, one JSON object a line")
 	flags.StringVar(&f.passwordFile, "password-file", "", passwordUsage)
 	flags.StringArrayVar(&f.forwards, "forward", nil, "join a local port to a destination, as `LOCAL=HOST:PORT` (repeatable)")
-	f.ruleFlags.add(flags)
 	flags.BoolVar(&f.WholeDevice, "tun", false, "carry the whole device's traffic (Linux, as root)")
 	addLANFlag(cmd, &f.LANs, "with --tun, carry the hosts on this `INTERFACE` too, as a router's LAN or a hotspot, or trust it as the way to an office")
 	flags.BoolVar(&f.StayBlocked, "keep-kill-switch", false, "with --tun, leave the machine offline after a clean stop too")
 	flags.StringVar(&f.dns, "dns", "", "with --tun, give real addresses in place of stand-ins, from the resolver at `IP`, or from the exit's own if IP is \"exit\"")
 	flags.BoolVar(&f.HTTP3, "http3", false, "with --tun, let browsers use HTTP/3, which is much slower through the tunnel than TCP")
-	flags.StringVar(&f.localAddr, "local-addr", "", "dial relays from this `IP` address")
 	flags.BoolVar(&f.SaveData, "save-data", false, "use less data for chats and other trickles, which then wait longer on a lossy link")
+	return cmd
+}
+
+// addSessionFlags adds the flags that a client and a gateway have in common.
+func (f *clientFlags) addSessionFlags(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringVar(&f.inviteFile, "invite-file", "", "read the invite from `FILE` (- for standard input)")
+	flags.StringVar(&f.StateDir, "state", "", stateUsage)
+	flags.StringVar(&f.EventsFile, "events", "", "append events to `FILE`, one JSON object a line")
+	f.ruleFlags.add(flags)
+	flags.StringVar(&f.localAddr, "local-addr", "", "dial relays from this `IP` address")
 	flags.TextVar(&f.Uplinks, "uplinks", f.Uplinks, "on a machine with several networks, the `MODE`: \"preferred\" uses another only while the first fails, \"standby\" keeps a carrier ready on it, and \"both\" adds their rates")
 	flags.StringSliceVar(&f.VPNs, "vpn", nil, "take this PPP `INTERFACE` for a VPN, and use no other uplink while the machine prefers it (repeatable; * is a wildcard)")
 	flags.Uint16Var(&f.Buffer, "buffer", daemon.DefaultBuffer, "let streams buffer up to this many `MiB` on a fast link; 20 suits a small device")
-	return cmd
 }
 
 const (
 	stateUsage    = "the client's state `FOLDER` (default: larchway in the user's configuration folder)"
 	passwordUsage = "read the proxy's password from `FILE` (default: $" + daemon.PasswordVariable + ")"
 )
+
+func (f *clientFlags) readAndRun(cmd *cobra.Command, args []string) error {
+	// Standard input cannot be interrupted, but Ctrl-C must still work.
+	read := make(chan error, 1)
+	go func() { read <- f.read(args) }()
+	select {
+	case err := <-read:
+		if err != nil {
+			return err
+		}
+	case <-cmd.Context().Done():
+		return nil
+	}
+	core.TuneRuntime()
+	lines := spool.New(cmd.ErrOrStderr())
+	defer lines.Close()
+	f.Log = log.New(lines, "", log.Ltime)
+	f.Unblock = "sudo " + cmd.Root().Name() + " kill-switch off"
+	return f.run(cmd.Context())
+}
 
 func (f *clientFlags) run(ctx context.Context) error {
 	switch {
@@ -126,13 +138,16 @@ func (f *clientFlags) read(args []string) (err error) {
 	if err := uplink.Names(f.VPNs).Check(); err != nil {
 		return fmt.Errorf("--vpn: %w", err)
 	}
-	if f.HTTP3 && !f.WholeDevice {
+	if f.HTTP3 && !f.WholeDevice && !f.WireGuard.IsValid() {
 		return errors.New("--http3 needs --tun; the proxy carries all UDP as it is")
 	}
 	if f.StateDir, err = daemon.StateDir(f.StateDir); err != nil {
 		return err
 	}
-	if f.Password, err = readPassword(f.passwordFile); err != nil {
+	if f.WireGuard.IsValid() {
+		// Only "status" and "relink" use a gateway's proxy port, and they find it through the state folder.
+		f.Listen, f.Password = "127.0.0.1:0", front.Password(rand.Text())
+	} else if f.Password, err = readPassword(f.passwordFile); err != nil {
 		return err
 	}
 	for _, text := range f.forwards {

@@ -10,8 +10,10 @@ import (
 // AddTo gives a program the client's commands, whose help then calls it by its name.
 func AddTo(root *cobra.Command) {
 	rename := strings.NewReplacer("larchway ", root.Name()+" ")
-	for _, cmd := range []*cobra.Command{clientCommand(), statusCommand(), connectCommand(), relinkCommand(), killSwitchCommand(), tcpHelperCommand()} {
-		cmd.Long, cmd.Example = rename.Replace(cmd.Long), rename.Replace(cmd.Example)
+	for _, cmd := range []*cobra.Command{clientCommand(), gatewayCommand(), statusCommand(), connectCommand(), relinkCommand(), killSwitchCommand(), tcpHelperCommand()} {
+		for _, c := range append(cmd.Commands(), cmd) {
+			c.Long, c.Example = rename.Replace(c.Long), rename.Replace(c.Example)
+		}
 		root.AddCommand(cmd)
 	}
 }

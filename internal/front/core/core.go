@@ -156,8 +156,14 @@ func (c *Core) Serve(ctx context.Context) error {
 	if gateway, ok := c.system.(Gateway); ok {
 		go c.followSubnets(ctx, gateway)
 	}
-	server := device.Server{Network: c.router, Tunnel: c.router.Tunnel, Exit: c.client, MTU: c.mtu, Names: c.names, HTTP3: c.config.HTTP3, RollFile: c.config.RollFile}
-	return server.Serve(ctx, keptOpen{c.dev})
+	return c.deviceServer(c.mtu).Serve(ctx, keptOpen{c.dev})
+}
+
+func (c *Core) deviceServer(mtu int) *device.Server {
+	return &device.Server{
+		Network: c.router, Tunnel: c.router.Tunnel, Exit: c.client, Names: c.names, MTU: mtu,
+		HTTP3: c.config.HTTP3, RollFile: c.config.RollFile, MaxConns: front.ConnsPerStream * c.client.StreamLimit(),
+	}
 }
 
 func (c *Core) followChanges(ctx context.Context) {

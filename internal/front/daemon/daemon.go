@@ -18,6 +18,7 @@ import (
 	"larchway.example/larchway/internal/dial/uplink"
 	"larchway.example/larchway/internal/front"
 	"larchway.example/larchway/internal/front/core"
+	"larchway.example/larchway/internal/front/gateway"
 	"larchway.example/larchway/internal/front/proxy"
 	"larchway.example/larchway/internal/front/routes"
 	"larchway.example/larchway/internal/front/rules"
@@ -46,6 +47,9 @@ type Config struct {
 	Password front.Password
 	Forwards []Forward
 	Rules    *rules.Set
+
+	// WireGuard, if valid, is where to serve a gateway's devices.
+	WireGuard netip.AddrPort
 
 	WholeDevice   bool
 	LANs          routes.LANs
@@ -94,9 +98,17 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	news := make(core.News, 1)
 	clientConfig.OnEvent = news.After(clientConfig.OnEvent)
-	shared := core.New(core.Config{
+	routing := core.Config{
 		Rules: config.Rules, DNS: config.DNS, RealAddresses: config.RealAddresses, HTTP3: config.HTTP3, Guard: forwards.guard, Log: config.Log,
-	})
+	}
+	shared := core.New(routing)
+	var devices *gateway.Gateway
+	if config.WireGuard.IsValid() {
+		if devices, err = gateway.Open(ctx, config.StateDir, config.WireGuard, routing); err != nil {
+			return err
+		}
+		defer devices.Close()
+	}
 	var whole *wholeDevice
 	if config.WholeDevice {
 		if whole, err = captureDevice(ctx, shared, config, &clientConfig); err != nil {
@@ -125,22 +137,30 @@ func Run(ctx context.Context, config Config) (err error) {
 	var fronts sync.WaitGroup
 	defer fronts.Wait()
 	defer cancel()
-	page := status.NewServer(func() report.Status {
+	var crowd crowding
+	current := func() report.Status {
 		st := c.Status()
+		st.Warning = cmp.Or(crowd.warning(), st.Warning)
 		if whole != nil {
 			st.Warning = cmp.Or(whole.Guard.Warning(), st.Warning)
 		}
 		return st
-	}, config.Password, address.Key)
+	}
+	page := status.NewServer(current, config.Password, address.Key)
+	room := front.Listener{Most: front.ConnsPerStream * c.StreamLimit(), Crowded: crowd.note}
 	var ends outcomes
 	local := address.serveProofs(ends.serve(takeInvites(keeper, page, address.Key), config.Password))
-	fronts.Go(func() { front.Serve(ctx, listeners[0], ends.track(proxy.Handler(network, config.Password, local))) })
-	config.Log.Printf("SOCKS5 and HTTP proxy on %v; status at http://%s/", listeners[0].Addr(), reachable(listeners[0]))
+	fronts.Go(func() { room.Serve(ctx, listeners[0], ends.track(proxy.Handler(network, config.Password, local))) })
+	if devices != nil {
+		fronts.Go(func() { devices.Serve(ctx, c) })
+	} else {
+		config.Log.Printf("SOCKS5 and HTTP proxy on %v; status at http://%s/", listeners[0].Addr(), reachable(listeners[0]))
+	}
 	for i, f := range config.Forwards {
-		fronts.Go(func() { front.Serve(ctx, listeners[1+i], front.Forward(shared.Router(), f.To)) })
+		fronts.Go(func() { room.Serve(ctx, listeners[1+i], front.Forward(shared.Router(), f.To)) })
 		config.Log.Printf("forwarding %v", listeners[1+i].Addr())
 	}
-	fronts.Go(func() { watch(ctx, c, news, page, config.Log) })
+	fronts.Go(func() { watch(ctx, current, news, page, config.Log) })
 	if whole != nil {
 		config.Log.Printf("the whole device goes through %s; if this client is killed, the machine stays offline until %q", routes.Device, config.Unblock)
 		return whole.serve(ctx)

@@ -3,9 +3,9 @@ package daemon
 import (
 	"context"
 	"log"
+	"sync/atomic"
 	"time"
 
-	"larchway.example/larchway/client"
 	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/front/status"
 )
@@ -13,12 +13,24 @@ import (
 // sampleIdleEvery spares an idle client a wake-up each second. An event or an open page ends the wait.
 const sampleIdleEvery = 15 * time.Second
 
+// crowding remembers when a port last had no room for a connection.
+type crowding struct{ last atomic.Pointer[time.Time] }
+
+func (c *crowding) note() { c.last.Store(new(time.Now())) }
+
+func (c *crowding) warning() string {
+	if last := c.last.Load(); last == nil || time.Since(*last) > time.Minute {
+		return ""
+	}
+	return "new connections are being refused, since too many are open; the limit on open files (ulimit -n) may be the cause"
+}
+
 // watch feeds the status page, and logs each change of state.
-func watch(ctx context.Context, c *client.Client, news <-chan struct{}, page *status.Server, logger *log.Logger) {
+func watch(ctx context.Context, current func() report.Status, news <-chan struct{}, page *status.Server, logger *log.Logger) {
 	tick := time.NewTicker(status.SampleEvery)
 	defer tick.Stop()
 	for last := (report.Status{State: report.Connecting}); ; {
-		st := c.Status()
+		st := current()
 		page.Record(st)
 		if st.State != last.State {
 			logger.Print(status.Headline(st))

@@ -19,11 +19,28 @@ const (
 	// A direction is fast if it moves fastBytes within fastPeriod: 80 Mbit/s.
 	fastBytes  = 1 << 20
 	fastPeriod = 100 * time.Millisecond
+
+	// A remote application may be 50 ms away, where a small window passes 2.6 Mbit/s. So 2 Mbit/s is fast.
+	remoteFastBytes    = fastBytes / 40
+	remoteLargeBuffers = 8
 )
+
+// A lender has the large buffers of all a device's connections.
+type lender struct {
+	lent      chan struct{} // one token for each
+	fastBytes int
+}
+
+func newLender(remote bool) *lender {
+	if remote {
+		return &lender{make(chan struct{}, remoteLargeBuffers), remoteFastBytes}
+	}
+	return &lender{make(chan struct{}, largeBuffers), fastBytes}
+}
 
 // A bufferLoan sizes one direction's buffer. It is safe for concurrent use.
 type bufferLoan struct {
-	lent   chan struct{} // one token for each large buffer, among all connections
+	*lender
 	resize func(bytes int64, notify bool)
 
 	mu     sync.Mutex
@@ -33,8 +50,8 @@ type bufferLoan struct {
 	closed bool
 }
 
-func (l *bufferLoan) init(lent chan struct{}, resize func(int64, bool)) {
-	l.lent, l.resize, l.start = lent, resize, now()
+func (l *bufferLoan) init(from *lender, resize func(int64, bool)) {
+	l.lender, l.resize, l.start = from, resize, now()
 	resize(smallBuffer, true) // or the stack would tune it upwards
 }
 
@@ -42,7 +59,7 @@ func (l *bufferLoan) init(lent chan struct{}, resize func(int64, bool)) {
 func (l *bufferLoan) moved(n int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.bytes += n; l.bytes < fastBytes || l.closed {
+	if l.bytes += n; l.bytes < l.fastBytes || l.closed {
 		return
 	}
 	fast := time.Duration(now()-l.start) < fastPeriod

@@ -8,7 +8,7 @@ import (
 
 func TestLargeBuffersGoToFastStreamsAndComeBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		lent := make(chan struct{}, 1)
+		lent := &lender{make(chan struct{}, 1), fastBytes}
 		var loans [2]bufferLoan
 		sizes := make([]int64, len(loans))
 		for i := range loans {
@@ -38,7 +38,7 @@ func TestLargeBuffersGoToFastStreamsAndComeBack(t *testing.T) {
 		expect("the other is fast", smallBuffer, largeBuffer)
 		loans[1].close()
 		loans[1].moved(fastBytes)
-		if expect("closed", smallBuffer, smallBuffer); len(lent) != 0 {
+		if expect("closed", smallBuffer, smallBuffer); len(lent.lent) != 0 {
 			t.Error("a closed connection kept its loan")
 		}
 	})

@@ -39,7 +39,7 @@ type conn struct {
 	hasPacked atomic.Bool
 }
 
-func newConn(ep tcpip.Endpoint, queue *waiter.Queue, meter *meter, large chan struct{}) *conn {
+func newConn(ep tcpip.Endpoint, queue *waiter.Queue, meter *meter, large *lender) *conn {
 	c := &conn{TCPConn: gonet.NewTCPConn(queue, ep), ep: ep, queue: queue, meter: meter}
 	c.receiving.init(large, meter.resize)
 	c.sending.init(large, ep.SocketOptions().SetSendBufferSize)

@@ -54,13 +54,17 @@ type Server struct {
 	HTTP3 bool
 	// RollFile, if set, lists the open connections, so that the next Server can reset them after a crash.
 	RollFile string
+	// MaxConns bounds the TCP connections. Zero stands for front.MaxConns.
+	MaxConns int
+	// Remote says that the applications are across a network, where a small buffer holds back a stream much sooner.
+	Remote bool
 
 	stack   *stack.Stack
 	link    *link
 	roll    roll
 	waiting chan struct{} // one token for each look-up over UDP whose reply must wait
 	conns   chan struct{} // one token for each TCP connection
-	large   chan struct{} // one for each large buffer
+	large   *lender
 
 	mu       sync.Mutex
 	stopped  bool
@@ -109,8 +113,8 @@ func (s *Server) Serve(ctx context.Context, dev tun.Device) error {
 func (s *Server) start(ctx context.Context, link *link) tcpip.Error {
 	s.link, s.Names = link, cmp.Or(s.Names, new(names.Resolver))
 	s.waiting = make(chan struct{}, maxWaiting)
-	s.conns = make(chan struct{}, front.MaxConns)
-	s.large = make(chan struct{}, largeBuffers)
+	s.conns = make(chan struct{}, cmp.Or(s.MaxConns, front.MaxConns))
+	s.large = newLender(s.Remote)
 	s.flows = make(map[flowKey]*flow)
 	s.stack = stack.New(stack.Options{
 		NetworkProtocols:   []stack.NetworkProtocolFactory{ipv4.NewProtocol, ipv6.NewProtocol},

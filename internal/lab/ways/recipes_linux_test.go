@@ -59,3 +59,31 @@ func TestRecipeForTor(t *testing.T) {
 	}
 	bed.requireNoLeak(t)
 }
+
+// The server has an outbound of its own, as an existing one does, and the recipe must come before that.
+func TestRecipeForAServerOfStockApps(t *testing.T) {
+	t.Parallel()
+	bedtest.Need(t, "v2ray", "ss-local")
+	const user = `{"id": "8b2f0e5c-3c1d-4a53-9a53-0f6d6c1a7e21", "encryption": "none"}`
+	const server = `{"outbounds": [{"tag": "own", "protocol": "freedom"}], "inbounds": [
+		{"tag": "v", "listen": "127.0.0.1", "port": 8001, "protocol": "vless", "settings": {"decryption": "none", "clients": [{"id": "8b2f0e5c-3c1d-4a53-9a53-0f6d6c1a7e21"}]}},
+		{"tag": "s", "listen": "127.0.0.1", "port": 8002, "protocol": "shadowsocks", "settings": {"method": "aes-128-gcm", "password": "secret"}}]}`
+	const app = `{"inbounds": [{"listen": "127.0.0.1", "port": 7001, "protocol": "socks"}],
+		"outbounds": [{"protocol": "vless", "settings": {"vnext": [{"address": "127.0.0.1", "port": 8001, "users": [` + user + `]}]}}]}`
+	write := func(text string) string {
+		path := filepath.Join(t.TempDir(), "config.json")
+		testkit.Check(t, os.WriteFile(path, []byte(text), 0o600))
+		return path
+	}
+	bed := startSite(t)
+	c := follow(t, bed, "xray.json", "v2ray", "-config", write(server), "-config")
+	t.Cleanup(testkit.Must(c.Host.Spawn("vless", exec.Command("v2ray", "-config", write(app)))).Kill)
+	t.Cleanup(testkit.Must(c.Host.Spawn("ss-local", exec.Command("ss-local", "-s", "127.0.0.1", "-p", "8002", "-l", "7002", "-m", "aes-128-gcm", "-k", "secret"))).Kill)
+	for _, port := range []string{"7001", "7002"} {
+		seen, err := curl(t, c.Host, resolver, "--retry", "5", "--retry-all-errors", "-x", "socks5h://127.0.0.1:"+port, "http://site.test/")
+		if err != nil || strings.HasPrefix(seen, c.Host.Addr.String()+":") {
+			t.Errorf("through port %s the site was asked by %q, %v", port, seen, err)
+		}
+	}
+	bed.requireNoLeak(t)
+}
