@@ -192,6 +192,7 @@ An entry is *current* if no later one overturns its decision or finding. Otherwi
 
 | Installing, and other systems | Subject | Status |
 |---|---|---|
+| [A gateway for stock apps](gateway.md) | A stack for each device, fair turns, and ten times the streams | Current |
 | [A network in one command](setup-in-one-command.md) | One ssh login, a NAT, and firewalls that follow the operator | Current |
 | [Setup on a real systemd](setup-on-a-real-systemd.md) | A firewall that needs a capability, both address families, and two runs at once | Current |
 | [An Android app](an-android-app.md) | A core in a child process, and Java that cannot be run | Current |
