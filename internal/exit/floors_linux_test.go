@@ -152,9 +152,9 @@ func TestAnIdleStreamsWindowIsHonouredWhenAllMemoryIsOut(t *testing.T) {
 	}
 }
 
-func TestAnIdleStreamsWindowIsHonouredWhenTheReserveIsOutToo(t *testing.T) {
-	testkit.KnownIssue(t, `segments were dropped`, "a download can stand for up to two minutes after an outage, if its exit was full and such downloads had used up its reserve")
-	if dropped := burstAfterIdling(t, func(m *memory) { m.loans.Resize(0); m.chargeHonoured(m.reserve + m.floorLimit) }); dropped > 0 {
+func TestAnIdleStreamsWindowIsHonouredWhenTheOverdraftIsOutToo(t *testing.T) {
+	testkit.Slow(t)
+	if dropped := burstAfterIdling(t, func(m *memory) { m.loans.Resize(0); m.chargePromised(m.overdraft + m.floorLimit) }); dropped > 0 {
 		t.Errorf("%d segments were dropped, so their sender is backing off", dropped)
 	}
 }

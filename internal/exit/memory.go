@@ -13,15 +13,13 @@ import (
 	"larchway.example/larchway/internal/sys/hugepage"
 )
 
-// The budget is split four ways. Floors are what a session, stream or flow
+// The budget is split three ways. Floors are what a session, stream or flow
 // takes by existing, and are refused when they run out. Loans come on top, from
-// a pool that only slows its borrowers down. A reserve pays for bytes that a TCP window has
-// invited, which cannot be refused however full the exit is. What is left is for the
-// collector to work in, and for the process itself.
+// a pool that only slows its borrowers down. What is left is for the
+// collector to work in, and for the process itself. See also promises.go.
 const (
-	floorShare   = 0.76
-	loanShare    = 0.16
-	reserveShare = 0.02
+	floorShare = 0.76
+	loanShare  = 0.16
 	// fixedCost covers the program, the trunks' sockets and the queue of Hellos.
 	fixedCost = 64 << 20
 
@@ -43,12 +41,12 @@ type memory struct {
 	floorLimit      int64
 	descriptorLimit int64
 	loanLimit       int64
-	reserve         int64
+	overdraft       int64
 	loans           *budget.Pool
 
 	floors      atomic.Int64
 	descriptors atomic.Int64
-	honoured    atomic.Int64 // what it has beyond the reserve is in floors too
+	promised    atomic.Int64 // what it has beyond the overdraft is in floors too
 	// watched counts the sockets of closed flows, which belong to no session.
 	watched atomic.Int64
 	// kernel is the part of floors and loans that is granted to socket buffers.
@@ -73,13 +71,13 @@ func newMemory(total int64) *memory {
 		floorLimit:      int64(usable * floorShare),
 		descriptorLimit: descriptors - min(spareDescriptors, descriptors/4),
 		loanLimit:       int64(usable * loanShare),
-		reserve:         int64(usable * reserveShare),
+		overdraft:       int64(usable * overdraftShare),
 		loans:           budget.NewPool(int64(usable * loanShare)),
 	}
 }
 
 func (m *memory) used() int64 {
-	return m.floors.Load() + m.loans.Used() + m.others.loans.Load() + min(m.honoured.Load(), m.reserve)
+	return m.floors.Load() + m.loans.Used() + m.others.loans.Load()
 }
 
 // A holding is one process's part of the budget.
@@ -128,29 +126,6 @@ func (m *memory) admitsSocket(has int) bool { return m.pressure().AdmitsSocket(h
 // session to open one more.
 func (m *memory) widens(has int) bool {
 	return (m.pressure() + m.partOfFloors(m.loans.Borrowers()*(streamCost+egress.TCPCost))).Widens(has)
-}
-
-// honour reports whether there is room for n more bytes that a window has invited, when so many of the
-// account's are held already, and if so charges them. An account leaves as much as it takes, and
-// one that holds much on many sockets leaves the next account room for many.
-func (m *memory) honour(n, has, sockets int64) bool {
-	const much = 1.0 / 32
-	limit := admission.NewSessions
-	if sockets >= admission.Many && m.partOfFloors(has) >= much {
-		limit = admission.ManySockets
-	}
-	inFloors := int64(float64(limit-m.pressure()) * float64(m.floorLimit))
-	if max(m.reserve-m.honoured.Load(), 0)+max(inFloors, 0) <= 2*n+has {
-		return false
-	}
-	m.chargeHonoured(n)
-	return true
-}
-
-// chargeHonoured accounts for n more such bytes, or fewer. The reserve pays first, and then the floors.
-func (m *memory) chargeHonoured(n int64) {
-	now := m.honoured.Add(n)
-	m.floors.Add(max(now-m.reserve, 0) - max(now-n-m.reserve, 0))
 }
 
 // chargeSockets accounts for n more sockets, or fewer if n is negative.

@@ -23,7 +23,8 @@ type socket struct {
 	// The session's mutex guards these.
 	due      session.Time
 	borrowed int // for the kernel's buffers
-	honoured int // the part of that which the floors pay for
+	honoured int
+	promised int // by its window, beyond what it is charged
 }
 
 // Wake implements egress.Tunnel.
@@ -132,27 +133,9 @@ func (k *socket) Borrow(n int) bool {
 	return true
 }
 
-// Honour implements egress.Lender.
-func (k *socket) Honour(n int) bool {
-	if k.Borrow(n) {
-		return true
-	}
-	m, account := k.session.exit.memory, &k.session.use.Honoured
-	if !m.honour(int64(n), account.Load(), k.session.exit.accounts.Sockets.Held(k.session.holder())) {
-		return false
-	}
-	k.borrowed, k.honoured = k.borrowed+n, k.honoured+n
-	account.Add(int64(n))
-	m.kernel.Add(int64(n))
-	return true
-}
-
 // Repay implements egress.Lender.
 func (k *socket) Repay(n int) {
-	m, floors := k.session.exit.memory, max(min(n, k.honoured), 0)
-	k.borrowed, k.honoured = k.borrowed-n, k.honoured-floors
-	k.session.use.Honoured.Add(-int64(floors))
-	m.chargeHonoured(-int64(floors))
-	k.session.core.Repay(n - floors)
-	m.kernel.Add(-int64(n))
+	k.borrowed -= n
+	k.session.core.Repay(n)
+	k.session.exit.memory.kernel.Add(-int64(n))
 }

@@ -58,8 +58,8 @@ type entry[S comparable] struct {
 // Use is what an account's sessions share.
 type Use struct {
 	Dials egress.Dials
-	// Honoured is what the floors pay for its sockets' windows.
-	Honoured atomic.Int64
+	// Promised is what its sockets' windows have invited beyond their buffers' charges.
+	Promised atomic.Int64
 	// opensPaid is the session.Time at which the streams opened so far are within the rate.
 	opensPaid atomic.Int64
 }

@@ -6,12 +6,13 @@ type Pressure float64
 // As floors run out, those who ask for most are refused first. Each of these is
 // the pressure at which one kind of request stops being granted.
 const (
-	StayWide    Pressure = 0.50 // for an idle stream to stay wide, and a silent flow to stay open
-	Widen       Pressure = 0.65 // for a stream to widen without a loan
-	ManySockets Pressure = 0.70 // from an account that has Many
-	NewSessions Pressure = 0.90
-	SomeSockets Pressure = 0.96 // from an account that has some, and for a session that has been offered a place
-	Full        Pressure = 1.00 // takeovers, and an account's first sockets
+	LargeWindows Pressure = 0.25 // for the floors to stand behind a window that is larger than usual
+	StayWide     Pressure = 0.50 // for an idle stream to stay wide, and a silent flow to stay open
+	Widen        Pressure = 0.65 // for a stream to widen without a loan
+	ManySockets  Pressure = 0.70 // from an account that has Many
+	NewSessions  Pressure = 0.90
+	SomeSockets  Pressure = 0.96 // from an account that has some, and for a session that has been offered a place
+	Full         Pressure = 1.00 // takeovers, and an account's first sockets
 )
 
 // An account's streams and flows count as Many, or as some, from these numbers.

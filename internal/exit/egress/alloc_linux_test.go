@@ -21,7 +21,6 @@ type sink struct {
 
 func (*sink) Wake()                  {}
 func (*sink) Borrow(int) bool        { return true }
-func (*sink) Honour(int) bool        { return true }
 func (*sink) Repay(int)              {}
 func (s *sink) Write(p []byte) error { s.got += len(p); return nil }
 func (s *sink) Deliver(p []byte)     { s.got += len(p) }

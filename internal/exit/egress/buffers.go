@@ -16,7 +16,7 @@ const (
 	narrowReceive = 12 << 10 // a message, or the start of a reply
 	narrowSend    = 4608     // Linux's least
 	maxBuffer     = 8 << 20
-	// overrun is how far the kernel may stretch a buffer unpaid, for what its window has invited.
+	// overrun is how far the kernel may stretch a buffer beyond what its window could need.
 	overrun = 64 << 10
 
 	// TCPKernelCost is the part of TCPCost that lies outside the process: both
@@ -52,7 +52,7 @@ type buffers struct {
 func (b *buffers) start(now session.Time, t *TCP) {
 	b.tcp, b.usedAt, b.tidyAt = t, now, now+shrinkAfter
 	b.send = sendBuffer{lender: t.tunnel, sock: t.sock, max: t.egress.maxSend}
-	b.receive = receiveBuffer{lender: t.tunnel, sock: t.sock, floor: narrowReceive}
+	b.receive = receiveBuffer{lender: t.tunnel, guarantor: t.tunnel, sock: t.sock, floor: narrowReceive}
 	if !b.wide {
 		b.send.resize(narrowSend)
 		return
@@ -64,7 +64,7 @@ func (b *buffers) start(now session.Time, t *TCP) {
 // use comes before bytes move.
 func (b *buffers) use(now session.Time) {
 	b.usedAt, b.tidyAt = now, min(b.tidyAt, now+shrinkAfter)
-	if !b.wide && b.tcp.tunnel.Widen() {
+	if !b.wide && b.receive.mayReach(UsualWindow, usualReceive) && b.tcp.tunnel.Widen() {
 		b.wide = true
 		b.send.resize(usualSend)
 		b.receive.widen()
@@ -161,84 +161,98 @@ func (b *sendBuffer) resize(n int) {
 // what the kernel makes of it. The kernel enlarges a buffer when it is read, so
 // it is checked after each read, and set back if the loan is refused.
 //
-// It is pinned only as a last resort. A pinned buffer drops what it has no room
-// for, even within the window that it advertised. If the stream is stalled then,
-// the destination backs off by minutes, and nothing that a receiver can send
-// makes it try sooner. The kernel stretches a buffer that is not pinned instead.
+// It is never pinned for want of memory to honour its window. A pinned buffer drops what it
+// has no room for. If the stream is stalled then, the destination backs off by minutes, and
+// nothing that a receiver can send makes it try sooner. The kernel stretches a buffer that is not pinned.
 type receiveBuffer struct {
-	lender Lender
-	sock   *socket
+	lender    Lender
+	guarantor Guarantor
+	sock      *socket
 
 	floor    int
 	borrowed int // on top of that
-	// promised is the most that is left of the window that a shrunken buffer advertised, or zero.
+	// promised is what the window has invited on top of both. Only reading uses it up.
 	promised int
+	finished bool // the destination has ended, so its window no longer matters
 	held     bool // it is pinned until the next read
 	// invited is what it held and had offered when it was first reviewed in this stall, or zero.
-	// That can exceed the charge: the kernel offers a larger window within the read that enlarges it.
 	invited int
 }
 
 func (b *receiveBuffer) charged() int { return b.floor + b.borrowed }
 
+// allowed is the size that is on the exit's books.
+func (b *receiveBuffer) allowed() int { return b.charged() + b.promised }
+
+// allow puts a size on the books. What is not paid for is promised.
+func (b *receiveBuffer) allow(size int) {
+	if promised := max(size-b.charged(), 0); promised != b.promised {
+		b.promised = promised
+		b.guarantor.Promise(promised)
+	}
+}
+
+// mayReach reports whether the exit could answer for a buffer of that size.
+func (b *receiveBuffer) mayReach(offer Offer, size int) bool {
+	return size <= b.allowed() || b.guarantor.MayOffer(offer, size-b.allowed())
+}
+
 // review follows each read of n bytes, and a wait for a grant.
 func (b *receiveBuffer) review(n int) {
+	before := b.allowed()
+	b.allow(before - n)
 	if b.held {
-		if b.held = n == 0; !b.held {
-			b.sock.unpinReceive(b.charged())
+		if n > 0 {
+			b.held = false
+			b.sock.unpinReceive(b.allowed())
 		}
-	} else if b.promised > 0 {
-		b.honour(n)
-	} else if size := b.sock.receiveSize(); size > b.charged() {
-		// The kernel can leap past maxBuffer, and advertise a window to match.
-		// What grew with no read is filling with a burst, and is left to hold.
-		paid := b.pay(min(size, maxBuffer), b.lender.Borrow) && size <= maxBuffer
-		if !paid && n > 0 {
-			b.sock.unpinReceive(b.charged())
-		}
-	}
-}
-
-// honour pays for what is left of the promised window after a read of n bytes.
-// Only if the exit has no memory for that is the buffer pinned.
-func (b *receiveBuffer) honour(n int) {
-	b.promised = max(b.promised-n, b.floor)
-	if b.promised > b.floor && !b.pay(b.promised, b.lender.Honour) {
-		b.pin()
 		return
 	}
-	b.promised = 0
-	b.sock.releaseReceive()
+	// The kernel can leap past maxBuffer, and advertise a window to match.
+	size := b.sock.receiveSize()
+	if wanted := min(size, maxBuffer); wanted > b.charged() && b.mayReach(LargeWindow, wanted) {
+		b.borrow(wanted)
+	}
+	if size <= b.allowed() {
+		return
+	}
+	if size > before { // the kernel offers a larger window within the read that enlarges the buffer
+		b.allow(max(b.allowed(), b.sock.invited()))
+	}
+	// What grew with no read is filling with a burst, and is left to hold.
+	if n > 0 {
+		b.sock.unpinReceive(b.allowed())
+	}
 }
 
-// pin holds the buffer to what is paid for. If the socket is closed, the next read says so.
-func (b *receiveBuffer) pin() { _ = b.sock.SetReadBuffer(b.charged() / 2) }
-
-// hold is review for a stream that goes on without a grant. Linux rounds its window up
-// to the scale, so segments that are smaller than that never close it, and it stretches
-// the buffer for them without end. If that cannot be paid for, they must be dropped.
+// hold is review for a stream that goes on without a grant. Whatever the window had invited is
+// accepted. But Linux rounds its window up to the scale, so segments that are smaller than that never
+// close it, and it stretches the buffer for them without end. Those must be dropped at some point.
 func (b *receiveBuffer) hold() {
-	if b.promised > 0 {
-		b.review(0)
-		return
-	}
 	if b.invited == 0 {
-		b.invited = b.sock.invited()
+		b.invited = max(b.sock.invited(), b.allowed()/2)
+		b.allow(max(b.allowed(), b.invited))
 	}
 	size := b.sock.receiveSize()
-	if size > b.charged() && (size > maxBuffer || !b.pay(size, b.lender.Honour)) && size > max(b.charged(), b.invited)+overrun {
-		b.held = true
-		b.pin()
+	if size <= b.allowed() {
+		return
 	}
+	trickling := size > 2*b.invited+overrun // the kernel counts up to twice a full packet's payload
+	if trickling && (size > maxBuffer || !b.mayReach(UsualWindow, size)) {
+		b.held = true
+		_ = b.sock.SetReadBuffer(b.allowed() / 2) // if the socket is closed, the next read says so
+		return
+	}
+	b.allow(size)
 }
 
-// pay reports whether a buffer of that size is paid for, once lend has been asked.
-func (b *receiveBuffer) pay(size int, lend func(int) bool) bool {
-	if size > b.charged() && !lend(size-b.charged()) {
-		return false
+// borrow pays for a buffer of that size, if the session can.
+func (b *receiveBuffer) borrow(size int) {
+	allowed := b.allowed()
+	if b.lender.Borrow(size - b.charged()) {
+		b.borrowed = size - b.floor
+		b.allow(allowed)
 	}
-	b.borrowed = size - b.floor
-	return true
 }
 
 // idle gives back the loan of an empty buffer.
@@ -248,25 +262,41 @@ func (b *receiveBuffer) idle() {
 	}
 }
 
-// shrink makes an empty buffer as small as a new floor. The large window that it advertised
-// cannot be taken back, so the kernel may stretch it for a burst until that is reviewed.
-func (b *receiveBuffer) shrink(floor int) {
-	b.promised, b.held = max(b.promised, b.charged()), false
+// finish follows the destination's end.
+func (b *receiveBuffer) finish() {
 	b.lender.Repay(b.borrowed)
-	b.floor, b.borrowed = floor, 0
-	b.sock.unpinReceive(floor)
+	b.borrowed, b.finished = 0, true
+	b.allow(0)
+}
+
+// shrink has an empty buffer pay for no more than a new floor. The rest of its window becomes a promise.
+func (b *receiveBuffer) shrink(floor int) {
+	needed := b.windowCost()
+	b.lender.Repay(b.borrowed)
+	b.floor, b.borrowed, b.held = floor, 0, false
+	b.allow(needed)
+	b.sock.unpinReceive(b.allowed())
+}
+
+// windowCost returns the memory that an empty buffer would need if its window were filled.
+func (b *receiveBuffer) windowCost() int {
+	if b.finished {
+		return 0
+	}
+	window := b.sock.invited()
+	if window == 0 { // this kernel does not tell
+		return b.allowed()
+	}
+	return max(window, min(b.allowed(), window+window/4)) // the quarter is the kernel's overhead
 }
 
 // widen raises a narrow buffer's floor.
 func (b *receiveBuffer) widen() {
+	allowed := b.allowed()
 	size := max(b.charged(), usualReceive)
 	b.lender.Repay(b.borrowed - (size - usualReceive))
-	b.floor, b.borrowed = usualReceive, size-usualReceive
-	if b.promised > size {
-		b.review(0)
-		return
-	}
-	b.promised, b.held = 0, false
-	b.sock.unpinReceive(size)
-	b.sock.openWindow(size / 2)
+	b.floor, b.borrowed, b.held = usualReceive, size-usualReceive, false
+	b.allow(allowed)
+	b.sock.unpinReceive(b.allowed())
+	b.sock.openWindow(b.allowed() / 2)
 }

@@ -115,7 +115,7 @@ func TestABufferThatLeapsPastItsLimitIsKeptAtTheLimit(t *testing.T) {
 	if err := setOption(raw, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, 2*maxBuffer); err != nil {
 		t.Skip("only root can make such a buffer at will:", err)
 	}
-	b := &receiveBuffer{floor: usualReceive, lender: &fakeTunnel{t: t}, sock: testkit.Must(New(loopback).adopt(c, 0, func() {}))}
+	b := &receiveBuffer{floor: usualReceive, lender: &fakeTunnel{t: t}, guarantor: &fakeTunnel{t: t}, sock: testkit.Must(New(loopback).adopt(c, 0, func() {}))}
 	defer b.sock.Close()
 	if b.review(1); b.charged() != maxBuffer || b.sock.receiveSize() > maxBuffer {
 		t.Errorf("%d bytes are charged, for a buffer of %d", b.charged(), b.sock.receiveSize())
@@ -157,4 +157,23 @@ func TestABurstAfterARestIsTakenBeforeItIsReviewed(t *testing.T) {
 	if !taken {
 		t.Errorf("a burst of %d bytes was not taken, within a window of %d", burst, offered)
 	}
+}
+
+func TestAnIdleWindowIsPromisedUntilItsSocketCloses(t *testing.T) {
+	f, c := pair(t, 1<<30)
+	f.awaitConnection()
+	testkit.Must(c.Write(make([]byte, 4<<20)))
+	f.await("the download", func() bool { return f.down.Len() == 4<<20 })
+	var window, promised int
+	f.between(func() {
+		b := &f.tcp.buffers.receive
+		b.shrink(narrowReceive)
+		window = b.sock.invited()
+	})
+	f.with(func() { promised = f.promised })
+	if promised == 0 || narrowReceive+promised < window {
+		t.Errorf("%d bytes are promised for a window of %d", promised, window)
+	}
+	f.cut()
+	f.await("the promise to end", func() bool { return f.promised == 0 })
 }

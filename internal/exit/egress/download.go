@@ -68,7 +68,7 @@ func (t *TCP) forward(room int, write func([]byte) error) (err error) {
 	switch {
 	case errors.Is(err, io.EOF):
 		t.down.sawEOF = true
-		t.buffers.receive.idle()
+		t.buffers.receive.finish()
 		t.tunnel.CloseWrite()
 	case err == nil:
 		if t.buffers.reviewReceive(n); t.sock.polled.Readable() {

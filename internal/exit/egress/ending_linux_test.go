@@ -91,7 +91,7 @@ func TestATrickleClosesAStalledWindow(t *testing.T) {
 
 func TestABufferThatGoesOnStretchingUnpaidIsPinnedUntilItIsRead(t *testing.T) {
 	f, c := pair(t, 0)
-	f.with(func() { f.poor = true })
+	f.with(func() { f.poor, f.overdrawn = true, true })
 	f.awaitConnection()
 	testkit.Must(c.Write([]byte("tick")))
 	time.Sleep(2 * stalledAfter)

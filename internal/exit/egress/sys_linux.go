@@ -61,12 +61,6 @@ func (s *socket) invited() (n int) {
 
 func (s *socket) unpinReceive(n int) { unpinReceive(s.polled, n) }
 
-// releaseReceive hands the receive buffer back to the kernel as it is. Setting
-// a size would pin it for an instant, in which part of a burst can be dropped.
-func (s *socket) releaseReceive() {
-	_ = setOption(s.polled, unix.SOL_SOCKET, unix.SO_BUF_LOCK, unix.SOCK_SNDBUF_LOCK)
-}
-
 // unpinReceive sets the receive buffer's size and hands it back to the kernel.
 // Before Linux 5.14 it stays pinned at that size.
 func unpinReceive(raw tcpsock.Controller, n int) {

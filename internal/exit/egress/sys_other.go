@@ -17,7 +17,6 @@ func (*socket) hasTimestamps() bool { return true }
 func (*socket) receiveSize() int        { return 0 }
 func (*socket) invited() int            { return 0 }
 func (*socket) unpinReceive(int)        {}
-func (*socket) releaseReceive()         {}
 func (*socket) openWindow(int)          {}
 func limitWindow(syscall.RawConn)       {}
 func unpinReceive(syscall.RawConn, int) {}

@@ -29,14 +29,30 @@ type Delivery struct {
 // outstanding when the socket closes is void.
 type Lender interface {
 	Borrow(n int) bool
-	// Honour is Borrow for bytes that a window has already invited, and tries harder. If
-	// they were dropped, their sender would back off for as long as the stream is stalled.
-	Honour(n int) bool
 	Repay(n int)
 }
 
+// An Offer is a reason to let a destination send more.
+type Offer uint8
+
+// The offers, by the window that they lead to.
+const (
+	FirstWindow Offer = iota // the usual window, in the handshake, before any byte has moved
+	UsualWindow              // for a stream that has bytes to move
+	LargeWindow              // more than that, for a fast or far destination
+)
+
+// A Guarantor answers for the windows that a connection offers, which cannot be taken back.
+type Guarantor interface {
+	// MayOffer is asked before a window grows by n bytes.
+	MayOffer(offer Offer, n int) bool
+	// Promise states how many bytes the destination may still send beyond what is paid for,
+	// in place of the last such figure. It cannot be refused. Closing the socket brings it to zero.
+	Promise(n int)
+}
+
 // Tunnel is a stream as its TCP sees it. Wake and Dials may be called at any
-// time, from any goroutine. The rest are called only from Connect and Serve.
+// time, from any goroutine. The rest are called only from Connect, Serve and Cut.
 type Tunnel interface {
 	// Wake asks for a call to Serve.
 	Wake()
@@ -63,6 +79,7 @@ type Tunnel interface {
 	Widen() bool
 	Narrow() bool
 	Lender
+	Guarantor
 
 	// Progress reports what may be confirmed.
 	Progress(Delivery)
@@ -133,7 +150,8 @@ type dialFunc func(ctx context.Context, account fleet.AccountID, wide bool) (*ne
 func (t *TCP) startDial(open dialFunc) {
 	ctx, cancel := context.WithCancel(context.Background())
 	e, tunnel := t.egress, t.tunnel
-	d, wide := &dial{cancel: cancel}, tunnel.Widen()
+	d := &dial{cancel: cancel}
+	wide := tunnel.MayOffer(FirstWindow, usualReceive-narrowReceive) && tunnel.Widen()
 	t.dial, t.buffers.wide = d, wide
 	go func() {
 		sock, err := e.connect(ctx, open, tunnel, wide)
@@ -310,6 +328,7 @@ func (t *TCP) Cut() Delivery {
 		_ = t.sock.Abort()
 	}
 	e.tcpPorts.release(c)
+	t.buffers.receive.allow(0)
 	t.sock = nil
 	return t.last
 }

@@ -50,7 +50,9 @@ type fakeTunnel struct {
 
 	mu             sync.Mutex
 	room, borrowed int
+	promised       int
 	poor           bool // it is lent nothing
+	overdrawn      bool // it may offer no larger window
 	short, wide    bool // it must be narrow; it is not
 	up, down       bytes.Buffer
 	upEnd, downEnd bool
@@ -118,7 +120,12 @@ func (f *fakeTunnel) Borrow(n int) (ok bool) {
 	return ok
 }
 
-func (f *fakeTunnel) Honour(n int) bool { return f.Borrow(n) }
+func (f *fakeTunnel) MayOffer(Offer, int) (may bool) {
+	f.with(func() { may = !f.overdrawn })
+	return may
+}
+
+func (f *fakeTunnel) Promise(n int) { f.with(func() { f.promised = n }) }
 
 func (f *fakeTunnel) Reset(reason session.Reason, d Delivery) {
 	f.end(outcome{Delivery: d, reason: reason})
@@ -268,9 +275,12 @@ func TestIdleConnectionNarrowsAndWidensAgain(t *testing.T) {
 	f.await("the connection", func() bool { return f.wide })
 	f.with(func() { f.short, f.poor = true, true })
 	f.await("it to narrow", func() bool { return !f.wide })
-	if size := f.receiveSize(); size != narrowReceive {
-		t.Errorf("a narrow buffer is %d bytes", size)
-	}
+	size := f.receiveSize()
+	f.with(func() {
+		if size != narrowReceive+f.promised || size > usualReceive {
+			t.Errorf("a narrow buffer is %d bytes, of which %d are promised", size, f.promised)
+		}
+	})
 	exchange := func(n int) {
 		data := noise(n)
 		testkit.Check(t, c.SetDeadline(time.Now().Add(patience)))
