@@ -71,7 +71,7 @@ func newMemory(total int64) *memory {
 		floorLimit:      int64(usable * floorShare),
 		descriptorLimit: descriptors - min(spareDescriptors, descriptors/4),
 		loanLimit:       int64(usable * loanShare),
-		overdraft:       int64(usable * overdraftShare),
+		overdraft:       int64(float64(total) * overdraftShare),
 		loans:           budget.NewPool(int64(usable * loanShare)),
 	}
 }

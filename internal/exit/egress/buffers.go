@@ -217,6 +217,7 @@ func (b *receiveBuffer) review(n int) {
 		return
 	}
 	if size > before { // the kernel offers a larger window within the read that enlarges the buffer
+		b.sock.openWindow(b.charged()) // or the next such step would be as large
 		b.allow(max(b.allowed(), b.sock.invited()))
 	}
 	// What grew with no read is filling with a burst, and is left to hold.
