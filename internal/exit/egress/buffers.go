@@ -296,8 +296,12 @@ func (b *receiveBuffer) widen() {
 	allowed := b.allowed()
 	size := max(b.charged(), usualReceive)
 	b.lender.Repay(b.borrowed - (size - usualReceive))
-	b.floor, b.borrowed, b.held = usualReceive, size-usualReceive, false
+	b.floor, b.borrowed = usualReceive, size-usualReceive
 	b.allow(allowed)
-	b.sock.unpinReceive(b.allowed())
+	// Setting a size pins the buffer for an instant, in which part of a burst could be dropped.
+	if b.held || b.sock.receiveSize() < size {
+		b.held = false
+		b.sock.unpinReceive(b.allowed())
+	}
 	b.sock.openWindow(b.allowed() / 2)
 }
