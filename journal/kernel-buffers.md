@@ -66,8 +66,7 @@ Setting a size pins a buffer for an instant, so a buffer that a burst is filling
 Three further runs lost none either. With all 200 bursts at once, the exit's receive queues and resident memory peaked at 70 and 82 MiB on a budget of 512 MiB, and at 62 and 70 MiB on one of 128 MiB.
 Each is one run, sampled four times a second at most, and resident memory includes the program's code.
 
-An exit with no memory left still pins, and so still breaks a window that it has advertised. To end that, an idle download would have to keep its loan until its window was used up.
-We have not tried this. We expect a few hundred idle connections to hold all the loans then, and to slow every other download.
+An exit with no memory left still pinned, and so broke a window that it had advertised. That ended when [every window went on the books](bugs/windows-that-never-close.md#every-window-on-the-books).
 
 ## The heap had a hole too
 

@@ -47,8 +47,17 @@ So the promises now hold in most runs, but not all, and the tail is no better. T
 | Fault | Fix | What is left |
 |---|---|---|
 | Above a pressure of 0.35, a 513th UDP flow silently closed another. | Flows have the same allowance as streams. A flow that is evicted is named in a note, and its read fails once. | An account that is out of room or ports still loses its stalest flow, and the proxy and the device do not pass that on. |
-| A full exit dropped bytes that its window had invited. | A reserve of 2% of the budget pays for those first. We first took 3% from the floors, and the default budget no longer held 20,000 sessions. | The reserve can run out too. |
+| A full exit dropped bytes that its window had invited. | A reserve of 2% of the budget pays for those first. We first took 3% from the floors, and the default budget no longer held 20,000 sessions. | The reserve could run out too, and [has been replaced](windows-that-never-close.md#every-window-on-the-books). |
 | A client with 32 sessions could start no other after a drain. | Up to eight sessions that have a deadline do not count, since they end by themselves. | |
 | The users of a draining exit queued with newcomers if the others were full. | Such a client keeps using its session, and takes it over at the standby, which needs no new place. It does so once no stream is open, or when the exit stops. A claim to priority in the Hello would have needed a proof, and new exits. | The standby then has more sessions than it would admit, as after a crash. |
 
 A starved exit still stalls the sessions that it already has. No rule of admission can help those.
+
+## Silent calls that no refusal explained
+
+[An earlier record](what-an-exit-cannot-serve.md) of full exits had six such calls. We ran it twice more, on four cores. In the first run a compiler shared those cores for 50 s, and the lab's own router ran up to 2.6 s late.
+Three calls were silent for 5.1 s with no refusal and no fault, all within that time. About a hundred datagrams of each reached the destination during its silence, so the exit had not refused them.
+
+In the second run the record had priority, and its router was never late. The exit, which by then [counted its windows](windows-that-never-close.md#every-window-on-the-books), was built to print each datagram that it refused.
+Of 586 calls, 11 were silent for over 5 s beside a sound carrier. The exit had refused the datagrams of all 11, and the client had logged `flow_refused` every 5 s. So we found no silent drop, and changed nothing.
+The first six cannot be examined again, but they were about as long, and their machine was crowded too.

@@ -25,10 +25,10 @@ the outage, and the download stood for up to two minutes after the resume.
 | Let a segment in now and then, to end the back-off | In five minutes that takes more than the window did. |
 | Make the server send again | A receiver has nothing to send that does so. |
 
-**What is left.** An exit whose floors are full as well still drops, and keeps its budget. [A reserve](a-full-exit.md) came later.
+**What is left.** An exit whose floors are full as well still drops, and keeps its budget. [A reserve](a-full-exit.md) came later, and then [every window went on the books](#every-window-on-the-books).
 
 **Tests:** in internal/exit/egress `TestATrickleClosesAStalledWindow` and `TestABufferThatGoesOnStretchingUnpaidIsPinnedUntilItIsRead`; in internal/exit `TestAnIdleStreamsWindowIsHonouredWhenTheLoansAreOut`, and
-`TestAnIdleStreamsWindowIsHonouredWhenAllMemoryIsOut`, which is expected to fail.
+`TestAnIdleStreamsWindowIsHonouredWhenAllMemoryIsOut`.
 
 ### A second attempt
 
@@ -61,3 +61,49 @@ If the window's last segment came after that, it was dropped, and the destinatio
 **Cost.** Such a stream may hold the rest of that window unpaid, as it already could if the bytes came within half a second.
 
 `TestTheRestOfAnUnpaidWindowMayComeLate` shows it. Linux also stretches no buffer while the whole machine is over the first figure of `net.ipv4.tcp_mem`; that we did not try.
+
+## Every window on the books
+
+**The problem.** The floors and the reserve were asked to pay for a window only when its bytes came, which is too late to say no. With 200 rested downloads at an exit of 128 MiB,
+and an outage of 58 s, two stood for 59 s after the resume and one lost its end.
+
+The attempts above show that a window cannot be taken back, and that only taking bytes ends a back-off. So the question is what stands behind the windows of idle streams.
+
+| Option | Verdict |
+|---|---|
+| Keep the whole charge until the window is used up | Rejected by arithmetic. A first window needs 68 KiB more than a narrow stream's 35, so 2 GiB would hold about 13,000 sessions and not 20,000. Three hundred idle connections with 1 MiB each would hold all the loans. |
+| Start every connection with a narrow window | Not built. Every fetch would pay a round trip to its server, even at an empty exit, and a connection that had fetched anything would be back in the first row. |
+| Write what cannot be paid for to disk | Not built. It puts users' traffic on a disk, and fails again when that is full or slow. |
+| Accept everything, and count nothing | Not built. One user could have hundreds of large windows filled at once. |
+| Count each window when its memory is given up, always accept it, and refuse to offer more (kept) | See below. |
+
+**The design.** What a window has invited beyond its buffer's charge is a *promise*. It is recorded when the buffer is given up, the buffer stays large enough for it, and only reading or closing ends it.
+Promises up to a quarter of the budget are an overdraft, and the rest take floors, so that they keep new sessions out. Nothing is decided when the bytes come. The decision is made before a window grows:
+
+| Offer | Refused when the overdraft is used up, and | The stream then |
+|---|---|---|
+| The usual 64 KiB in a handshake | streams are being narrowed | starts narrow, and widens at its first byte |
+| A buffer of 128 KiB for a stream that has bytes to move | the floors are 96% full, or 70% for an account that has much | stays narrow |
+| A larger one | the floors are a quarter full | keeps 128 KiB |
+
+An account leaves as much as it takes. The reserve, the second kind of loan and the pinning of idle buffers are gone.
+
+**What we got wrong.** At first the overdraft was a quarter of what the fixed cost leaves, which is 16 MiB at the smallest exit. The 200 downloads ran up 21 to 31 MiB of promises while they were still fetching, and in two runs of three,
+two or three were refused as `busy`. We put that down to windows that the kernel offers within the read that enlarges a buffer. A refused enlargement now lowers the window's clamp too, but that alone did not end the refusals.
+
+| 200 rested downloads at 128 MiB, one run each | Before | After |
+|---|---|---|
+| Segments that the exit's kernel dropped | 29 | 0 |
+| Downloads that stood for over 10 s; that lost their ends | 2; 1 | 0; 0 |
+| Longest wait after the resume | 59 s | 0.1 s |
+
+The first column was measured on busier cores. The trickle now holds 75 MiB of 128. We also ran `lab swarm vanish` with 1,250 sessions in 188 MiB, before and after, but on two cores each, and both runs were invalid for lack of CPU.
+The exit's process peaked at 123 and 122 MiB in them, and 53 and 101 streams broke. A valid run is still wanted.
+
+**Cost.** The budget is no longer the worst case. If a full exit has all its idle windows filled at once, it can pass its budget by a quarter. An exit already leaves a third of its budget free on its machine.
+At an exit whose overdraft is used up, a first reply of over 6 KB can take one more round trip to its server, and a download from a far server is held to 128 KiB a round trip. We did not measure either.
+
+**What is left.** A stalled stream that is fed segments of under 128 bytes never closes its window, as in [the trickle](#a-trickle). At a full exit it is still pinned, once it holds 64 KiB more than twice what it had invited.
+Setting a buffer's size also still pins it for an instant, though now to a size that covers its window, where `rmem_max` allows that.
+
+**Tests.** `TestAnIdleStreamsWindowIsHonouredWhenTheOverdraftIsOutToo`, which was the expected failure, `TestAnIdleWindowIsPromisedUntilItsSocketCloses`, `TestIdleWindowsLeaveRoomForTwentyThousandSessions` and `TestLargeIdleWindowsKeepNobodyOut`.
