@@ -23,7 +23,6 @@ type socket struct {
 	// The session's mutex guards these.
 	due      session.Time
 	borrowed int // for the kernel's buffers
-	honoured int
 	promised int // by its window, beyond what it is charged
 }
 

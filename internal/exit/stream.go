@@ -160,7 +160,7 @@ func (st *stream) closeSocket() {
 	s := st.session
 	st.tcp.Cut()
 	st.tcp = nil
-	st.cover(max(st.spilled-(st.borrowed-st.honoured), 0))
+	st.cover(max(st.spilled-st.borrowed, 0))
 	st.Repay(st.borrowed)
 	s.countSockets(-1)
 	s.exit.memory.chargeSockets(-1, egress.TCPCost, egress.TCPKernelCost)
