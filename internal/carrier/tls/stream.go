@@ -46,6 +46,7 @@ const (
 	joins      // padding, from an end that joins these two:
 	messageHead
 	messageTail
+	reassembled // a box holds the receiver's segments behind holes
 )
 
 var errMalformed = errors.New("malformed bundle on a tls carrier")
@@ -102,6 +103,7 @@ type stream struct {
 	sibling
 	splitter
 	joiner
+	reassembler
 	peerOutOfOrder atomic.Bool
 }
 
@@ -232,6 +234,8 @@ func (s *stream) obey(m carrier.Message) (joined carrier.Message, ok bool) {
 		s.peerOutOfOrder.Store(true)
 	case m.Exit == farLeg:
 		s.route.told(m.Payload)
+	case m.Exit == reassembled:
+		s.behindBox.Store(s.pools == clientPools)
 	case s.pools == clientPools:
 	case m.Exit == usualProbe:
 		s.mostEarly.Store(earlyProbes)

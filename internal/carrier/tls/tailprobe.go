@@ -58,8 +58,8 @@ func (s *stream) idleLocked() {
 	if !s.socket.inKernel() || !g.lossy && !g.last.young() {
 		return
 	}
-	if !g.lossy {
-		s.probes = maxProbes // it is only watched, for its first loss
+	if !g.lossy || s.behindBox.Load() {
+		s.probes = maxProbes // it is only watched: for its first loss, or since no probe would pass a hole
 	}
 	round := max(g.roundTrip(), g.last.rtt)
 	gap := round / probesPerRound

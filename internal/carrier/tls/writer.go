@@ -55,6 +55,8 @@ func (s *stream) write() {
 			s.observe(clock())
 			_ = s.tell(outOfOrder) // the next write fails too
 		}
+		s.tellOfBox()
+		s.gather()
 	}
 }
 
@@ -68,7 +70,7 @@ func (s *stream) writeBundle(b *bundle) error {
 		if s.socket.raw != nil && g.due(now) {
 			s.observe(now)
 		}
-		if wait := g.wait(now); wait > 0 {
+		if wait := max(g.wait(now), s.awaitHole(now)); wait > 0 {
 			if time.Since(b.started) > stalled {
 				return nil
 			}
@@ -76,7 +78,7 @@ func (s *stream) writeBundle(b *bundle) error {
 			continue
 		}
 		// A kernel with a small window must be able to put small writes together.
-		s.socket.coalesce.Store(g.lossy && (g.last.unsent > 0 || g.cautious()))
+		s.socket.coalesce.Store(g.lossy && (g.last.unsent > 0 || g.cautious() && !s.behindBox.Load()))
 		n, rest, err := s.writeFirst(data, wholeMessages(data, g.batch()), g.record())
 		if err != nil {
 			return err

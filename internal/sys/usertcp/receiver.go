@@ -122,6 +122,12 @@ func (r *receiver) ended() error {
 	return nil
 }
 
+// repeatAck has a segment acknowledge no more than the last did.
+func (r *receiver) repeatAck(s *segment) {
+	s.ack -= uint32(r.expected - r.lastAck)
+	s.window = uint16(min((r.edge-r.lastAck)>>r.scale, 0xffff))
+}
+
 // addAck completes a segment that has so many bytes to spare.
 func (r *receiver) addAck(s *segment, room int) {
 	r.edge = max(r.edge, r.expected+int64(r.window))

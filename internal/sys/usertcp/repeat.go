@@ -32,12 +32,26 @@ type repeat struct {
 	at time.Duration
 }
 
-func (s *sender) repeatGap() time.Duration { return max(s.info.MinRTT/5, minRepeatGap) }
+func (s *sender) repeatGap() time.Duration {
+	if s.unsacked.repeats > 0 {
+		return s.info.MinRTT / (2 * maxCopies)
+	}
+	return max(s.info.MinRTT/5, minRepeatGap)
+}
+
+// repeatsOf returns how many times f, which is leaving now, should be repeated.
+func (s *sender) repeatsOf(f *flight) int {
+	if f.resent {
+		return max(s.laterRepeats, s.unsacked.repeats)
+	}
+	return max(s.firstRepeats, s.unsacked.repeats)
+}
 
 // planRepeats has f, which is leaving now, sent n more times unless it is acknowledged.
 func (s *sender) planRepeats(now time.Duration, f *flight, n int) {
 	// On a slow link a repeat takes longer than a resend, and on a short route it comes no sooner.
-	if n <= 0 || now < s.queuedTo || s.bucket.found(now) || 2*s.repeatGap() > s.info.MinRTT {
+	useless := now < s.queuedTo || s.bucket.found(now) || 2*s.repeatGap() > s.info.MinRTT
+	if n <= 0 || useless && s.unsacked.repeats == 0 {
 		f.repeats, f.repeatAt = 0, never
 		return
 	}
@@ -55,7 +69,7 @@ func (s *sender) nextRepeat(now time.Duration) (x run, ok bool) {
 		if !s.due(now, r.at) {
 			return x, false
 		}
-		if s.repeatPacer.Ready(now + s.smoothed) {
+		if s.unsacked.repeats > 0 || s.repeatPacer.Ready(now+s.smoothed) {
 			return s.repeatFrom(now, s.planned.Pop().flight), true
 		}
 	}

@@ -54,9 +54,14 @@ func (s *sender) nextLost(now, heardAt time.Duration) *flight {
 	if s.byTime.Len() == 0 {
 		return nil
 	}
+	if s.blind(now) {
+		return s.nextHeld(now, heardAt)
+	}
 	f := s.byTime.At(0).flight
 	if first := s.flights[0]; first.serial < s.newest && now >= s.lostAt(first) {
 		f = first // a peer that reads in order waits for this one
+	} else if s.firstIsOverdue(now) {
+		f = first
 	}
 	if !s.affords(now, int(f.end-f.start)) {
 		return nil

@@ -30,6 +30,7 @@ type flight struct {
 	serial      uint64 // of its latest transmission
 	firstAt     time.Duration
 	firstSerial uint64
+	stamp       time.Duration // when its bytes first left
 	resent      bool
 	overtaken   bool // it was resent because a later one arrived
 	covered     bool // it was repeated with no sign of its loss
@@ -81,9 +82,10 @@ type sender struct {
 	sampled  bool // info.RTT is newer than the last snapshot
 
 	repeater
-	bucket bucket
-	path   pathSize
-	rest   run // of a transmission that did not fit in one segment
+	unsacked unsacked
+	bucket   bucket
+	path     pathSize
+	rest     run // of a transmission that did not fit in one segment
 
 	credit int // bytes that may be resent
 	// most has arrived in one round trip, and reserve is what is left of that. It restarts
@@ -142,6 +144,7 @@ func (s *sender) acknowledged(now time.Duration, ack int64, in *segment) {
 		return
 	}
 	s.edgeOfPeer = ack + int64(in.window)<<s.scale
+	s.watchHoles(now, ack, in)
 	newest := s.remove(now, run{s.acked, ack}, nil)
 	for _, block := range in.sacks {
 		newest = s.remove(now, run{unwrap(uint32(block.Start), s.base, ack), unwrap(uint32(block.End), s.base, ack)}, newest)
@@ -159,7 +162,7 @@ func (s *sender) acknowledged(now time.Duration, ack int64, in *segment) {
 	}
 	if newest != nil && newest.serial > s.newest {
 		s.newest, s.newestRTT = newest.serial, now-newest.sentAt
-		if !newest.resent {
+		if !newest.resent && !s.mayHaveWaited(newest) {
 			s.measure(now, s.newestRTT)
 		}
 	}
@@ -207,6 +210,9 @@ func (s *sender) remove(now time.Duration, x run, newest *flight) *flight {
 // RFC 3522, but only in a cumulative acknowledgement. After a fade a wrong yes costs seconds,
 // and on a link that has never been fast, a wrong no.
 func (s *sender) mayBeFirst(f *flight, x run) bool {
+	if s.unsacked.suspected() || s.unsacked.filledBy == f.serial && !s.unsacked.refuted && s.echoedAt != never {
+		return false
+	}
 	return s.echoedAt == never || s.most < burst/2*s.mss || x.start == s.acked && s.echoedAt < f.firstAt+2*time.Millisecond
 }
 
@@ -245,6 +251,12 @@ func (s *sender) nextSegment(now, heardAt time.Duration) (offset int64, data []b
 	for s.byTime.Len() > 0 && (s.byTime.At(0).arrived || s.byTime.At(0).number != s.byTime.At(0).serial) {
 		s.byTime.Pop()
 	}
+	if s.unsacked.repeats > 0 {
+		// These copies are part of sending a segment at all, so they do not wait for the rate.
+		if x, ok := s.nextRepeat(now); ok {
+			return s.segmentOf(s.firstPiece(x))
+		}
+	}
 	gap := time.Duration(float64(s.mss) / s.rate * float64(time.Second))
 	lead := min(burst*gap, s.smoothed)
 	if s.bucket.found(now) {
@@ -274,12 +286,12 @@ func (s *sender) nextSegment(now, heardAt time.Duration) (offset int64, data []b
 	}
 	s.serial++
 	if f.sentAt, f.serial = now, s.serial; f.resent {
-		s.planRepeats(now, f, s.laterRepeats)
+		s.planRepeats(now, f, s.repeatsOf(f))
 	} else {
 		f.firstAt, f.firstSerial = now, s.serial
 		s.bucket.sent(now, f, gap)
 		if !f.trial {
-			s.planRepeats(now, f, s.firstRepeats)
+			s.planRepeats(now, f, s.repeatsOf(f))
 		}
 	}
 	s.byTime.Push(transmission{f, f.serial})
@@ -327,7 +339,7 @@ func (s *sender) nextNew(now, heardAt time.Duration) *flight {
 	if trial {
 		size = int64(s.wider())
 	}
-	f := &flight{run: run{s.next, s.next + size}, trial: trial}
+	f := &flight{run: run{s.next, s.next + size}, stamp: now, trial: trial}
 	s.info.Bytes += int(size)
 	s.next, s.flights = f.end, append(s.flights, f)
 	return f

@@ -60,6 +60,7 @@ type machine struct {
 	state
 	sender
 	receiver
+	release releases
 	recent  uint32 // the peer's timestamp, to be echoed
 	echoed  uint32 // the latest of ours that has come back
 	heard   bool   // nothing is sent before, since there is no timestamp to echo
@@ -94,11 +95,17 @@ func (m *machine) handle(now time.Duration, s *segment, deliver func(offset int6
 	}
 	m.heard, m.heardAt = true, now
 	if age := int32(m.clock(now) - s.echo); m.Timestamps && int32(s.echo-m.echoed) > 0 && age >= 0 {
-		if m.echoed, m.echoedAt = s.echo, now-time.Duration(age)*time.Millisecond; ack > m.acked { // RFC 7323, section 4.1
+		if m.echoed, m.echoedAt = s.echo, now-time.Duration(age)*time.Millisecond; ack > m.acked && !m.unsacked.suspected() { // RFC 7323, section 4.1
 			m.sample(now, time.Duration(age)*time.Millisecond)
 		}
 	}
 	m.acknowledged(now, ack, s)
+	if m.release.reassembled() && !m.unsacked.found() {
+		m.unsacked.refuted, m.unsacked.unreported = false, sureHoles
+	}
+	if offset+int64(len(s.data)) > m.expected && len(s.data) > 0 {
+		m.watchRelease(now, offset, s)
+	}
 	m.arrived(now, offset, s, deliver)
 }
 
@@ -111,14 +118,18 @@ func (m *machine) poll(now time.Duration, s *segment) bool {
 		return false
 	}
 	offset, data, fin, ok := m.nextSegment(now, m.heardAt)
-	if !ok && now < m.ackAt {
+	if !ok && now < m.ackDue() {
 		return false
 	} else if !ok {
 		offset = m.next
 	}
 	m.fill(now, s, offset)
 	s.data, s.fin, s.push = data, fin, len(data) > 0 && (len(data) < m.fit() || offset+int64(len(data)) == m.written())
-	m.addAck(s, max(m.fit()-len(data), 0))
+	if now < m.release.holdTo {
+		m.repeatAck(s)
+	} else {
+		m.addAck(s, max(m.fit()-len(data), 0))
+	}
 	return true
 }
 
@@ -127,7 +138,7 @@ func (m *machine) clock(now time.Duration) uint32 { return m.Timestamp + uint32(
 func (m *machine) fill(now time.Duration, s *segment, offset int64) {
 	*s = segment{
 		seq: m.SendNext + uint32(offset), ack: m.RecvNext + uint32(m.expected), sacks: s.sacks[:0],
-		timestamp: m.clock(now), echo: m.recent,
+		timestamp: m.clock(m.stampOf(now, offset)), echo: m.recent,
 	}
 }
 
@@ -136,5 +147,7 @@ func (m *machine) deadline() time.Duration {
 	if !m.heard || m.err != nil {
 		return never
 	}
-	return min(m.ackAt, m.sendAt)
+	return min(m.ackDue(), m.sendAt)
 }
+
+func (m *machine) ackDue() time.Duration { return max(m.ackAt, m.release.holdTo) }

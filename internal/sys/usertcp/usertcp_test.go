@@ -35,9 +35,10 @@ type wire struct {
 	rate   float64       // of the first end's link, in bytes a second, or 0
 	queue  time.Duration // of that link, or 0 for an endless one
 	free   time.Duration
-	mtu    int  // larger packets vanish, if it is not 0
-	icmp   bool // the sender's kernel refuses them
-	police bool // what that queue would hold passes at once
+	mtu    int                               // larger packets vanish, if it is not 0
+	icmp   bool                              // the sender's kernel refuses them
+	police bool                              // what that queue would hold passes at once
+	box    func(to int, s segment) []segment // stands beyond the loss, if it is not nil
 	random *rand.Rand
 	flying map[time.Duration][2][][]byte
 }
@@ -69,7 +70,7 @@ func (w *wire) run(d time.Duration) {
 	for stop := w.now + d; w.now < stop; w.now += time.Millisecond {
 		for i, e := range w.ends {
 			for _, packet := range w.flying[w.now][i] {
-				if s, ok := e.parse(packet); ok {
+				for _, s := range w.passing(i, packet) {
 					e.handle(w.now, &s, e.deliver)
 					w.flush(i)
 				}
@@ -81,6 +82,18 @@ func (w *wire) run(d time.Duration) {
 		}
 		delete(w.flying, w.now)
 	}
+}
+
+// passing returns the segments that reach an end when a packet has crossed the link.
+func (w *wire) passing(to int, packet []byte) []segment {
+	s, ok := w.ends[to].parse(packet)
+	switch {
+	case !ok:
+		return nil
+	case w.box != nil:
+		return w.box(to, s)
+	}
+	return []segment{s}
 }
 
 func (w *wire) flush(from int) {

@@ -1,0 +1,133 @@
+package usertcp
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+)
+
+// reassemble puts a box on the wire that holds each segment until all before it have passed.
+// With refuses, the ends drop a segment whose timestamp is older than the last, as kernels do.
+func (w *wire) reassemble(refuses bool) {
+	next := [2]uint32{w.ends[0].RecvNext, w.ends[1].RecvNext}
+	var recent [2]uint32
+	var waiting [2][]segment
+	w.box = func(to int, s segment) (ready []segment) {
+		if len(s.data) == 0 {
+			return []segment{s}
+		}
+		held := append(waiting[to], s)
+		slices.SortStableFunc(held, func(a, b segment) int { return int(int32(a.seq - b.seq)) })
+		for len(held) > 0 && int32(held[0].seq-next[to]) <= 0 {
+			if end := held[0].seq + uint32(len(held[0].data)); int32(end-next[to]) > 0 {
+				next[to] = end
+			}
+			ready, held = append(ready, held[0]), held[1:]
+		}
+		waiting[to] = held
+		for i := range ready {
+			if s := &ready[i]; refuses && int32(s.timestamp-recent[to]) < 0 {
+				s.seq -= 1 << 20 // which is answered as a duplicate
+			} else if e := w.ends[to]; int32(s.seq-e.RecvNext-uint32(e.expected)) <= 0 && int32(s.seq+uint32(len(s.data))-e.RecvNext-uint32(e.expected)) > 0 {
+				recent[to] = s.timestamp
+			}
+		}
+		return ready
+	}
+}
+
+// download keeps a window of 32 segments full for a while, and returns what it wrote.
+func (w *wire) download(length time.Duration) (sent []byte) {
+	for end := w.now + length; w.now < end; w.run(5 * time.Millisecond) {
+		if e := w.ends[0]; len(e.buffer) < 30*e.MSS {
+			sent = append(sent, w.write(0, 2*e.MSS)...)
+		}
+	}
+	return sent
+}
+
+// The window allows 410 KB a second. With no answer to the box, under 15 KB arrive at 3% loss.
+func TestADownloadMovesBehindABoxThatReassembles(t *testing.T) {
+	const length, seeds = 10 * time.Second, 5
+	for _, c := range []struct {
+		loss, leastRate, mostSent float64
+	}{{0, 400e3, 1.01}, {0.001, 350e3, 1.1}, {0.03, 320e3, 2.2}, {0.1, 280e3, 3.2}, {0.3, 150e3, 5.2}} {
+		var rates, costs []float64
+		for seed := range uint64(seeds) {
+			w := newWire(seed, c.loss)
+			w.reassemble(seed%2 == 0)
+			sender, receiver := w.ends[0], w.ends[1]
+			sent := w.download(length)
+			if !bytes.HasPrefix(sent, receiver.got[:receiver.expected]) {
+				t.Fatalf("loss %v, seed %d: the bytes differ", c.loss, seed)
+			}
+			rates = append(rates, float64(receiver.expected)/length.Seconds())
+			costs = append(costs, float64(sender.segments*sender.MSS)/float64(sender.next))
+		}
+		slices.Sort(rates)
+		slices.Sort(costs)
+		if rates[seeds/2] < c.leastRate || costs[seeds/2] > c.mostSent {
+			t.Errorf("loss %v: %.0f bytes a second arrived, and each was sent %.2f times", c.loss, rates, costs)
+		}
+	}
+}
+
+func TestAFadeBehindThatBoxIsRepairedInAFewRoundTrips(t *testing.T) {
+	w := newWire(1, 0.03)
+	w.reassemble(true)
+	w.download(3 * time.Second)
+	w.loss = 1
+	w.download(100 * time.Millisecond)
+	w.loss = 0
+	faded := w.ends[0].next
+	if w.run(1200 * time.Millisecond); w.ends[1].expected < faded {
+		t.Errorf("%d bytes of the fade are still missing", faded-w.ends[1].expected)
+	}
+}
+
+func TestLossAloneIsNotTakenForThatBox(t *testing.T) {
+	for seed := range uint64(6) {
+		w := newWire(seed, []float64{0.03, 0.3}[seed%2])
+		found := 0
+		for range 3000 {
+			w.write(0, []int{200, 3000, 20_000}[seed/2])
+			w.write(1, 200)
+			if w.run(20 * time.Millisecond); w.ends[0].unsacked.found() || w.ends[1].release.reassembled() {
+				found++
+			}
+		}
+		if found > 15 {
+			t.Errorf("seed %d: a box was assumed at %d moments of 3,000", seed, found)
+		}
+	}
+}
+
+// The peer measures a round trip for every acknowledgement that covers no resend.
+func TestAResendAndWhatWaitedForItGetOneAcknowledgement(t *testing.T) {
+	e := newWire(1, 0).ends[0]
+	var acks []uint32
+	answer := func(now time.Duration) {
+		for s := (segment{}); e.poll(now, &s); {
+			acks = append(acks, s.ack-e.RecvNext)
+		}
+	}
+	for release := range uint32(sureReleases) {
+		now, base := time.Duration(release+1)*time.Second, release*1000
+		acks = nil
+		for i := range uint32(10) {
+			sentAt := base + 500 + 20*i
+			if i == 0 {
+				sentAt = base + 950
+			}
+			e.handle(now, &segment{seq: e.RecvNext + base + 100*i, ack: e.SendNext, timestamp: sentAt, data: make([]byte, 100)}, e.deliver)
+			answer(now)
+		}
+		if answer(e.deadline()); !slices.Equal(acks, []uint32{base + 1000}) {
+			t.Errorf("the acknowledgements were %v", acks)
+		}
+	}
+	if !e.release.reassembled() {
+		t.Error("the box was not noticed")
+	}
+}
