@@ -3,6 +3,7 @@ package middlebox
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"larchway.example/larchway/internal/lab/middlebox/neighbour"
 )
@@ -27,6 +28,8 @@ const (
 	Conntrack Check = "conntrack"
 	// Strict is Conntrack, and also drops acknowledgements of any byte that has not passed.
 	Strict Check = "strict"
+	// Watch drops nothing. It logs how often a relay acknowledges bytes that have not passed.
+	Watch Check = "watch"
 )
 
 func (b *TCPBoxes) set(key, value string) error {
@@ -36,7 +39,7 @@ func (b *TCPBoxes) set(key, value string) error {
 	case "tcp-reassemble":
 		return parseBool(&b.Reassemble, value)
 	case "tcp-check":
-		return parseChoice(&b.Check, value, "want conntrack, strict or none", Conntrack, Strict)
+		return parseChoice(&b.Check, value, "want watch, conntrack, strict or none", Watch, Conntrack, Strict)
 	}
 	return errUnknownKey
 }
@@ -65,4 +68,18 @@ func (p *Policy) HasTCPBoxes() bool {
 		}
 	}
 	return p.TCP != TCPBoxes{}
+}
+
+// EventFlowWatched has what [Watch] has counted of late, in Detail.
+const EventFlowWatched = "flow_watched"
+
+// Watched logs such a count.
+func (b *Box) Watched(key FlowKey, report string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if f := b.engine.flows[key]; f != nil {
+		ev := f.event(EventFlowWatched)
+		ev.Detail = report
+		b.engine.emit(time.Now(), ev)
+	}
 }

@@ -47,7 +47,7 @@ func (r *router) addTCPBoxes() error {
 	var up, answer, down strings.Builder
 	proxies := map[neighbour.Algorithm]bool{}
 	add := func(addresses netip.Prefix, boxes middlebox.TCPBoxes) {
-		if boxes.Check != middlebox.NoCheck {
+		if boxes.Check == middlebox.Conntrack || boxes.Check == middlebox.Strict {
 			fmt.Fprintf(&up, "ip saddr %v ct state invalid drop\n", addresses)
 			fmt.Fprintf(&down, "ip daddr %v ct state invalid drop\n", addresses)
 		}

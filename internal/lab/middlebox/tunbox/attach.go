@@ -41,7 +41,7 @@ type Attachment struct {
 // packets leave in batches, each up to that much late, for fewer wake-ups.
 func Attach(box *middlebox.Box, far Device, grain time.Duration) (*Attachment, error) {
 	a := &Attachment{box: box, far: far, grain: grain, began: time.Now(), stamps: map[Device]*Stamps{}, behind: make(map[netip.Addr]Device)}
-	a.streams = streams{tracks: box.Tracks, flows: map[middlebox.FlowKey]*[2]stream{}}
+	a.streams = streams{tracks: box.Tracks, watched: box.Watched, flows: map[middlebox.FlowKey]*connection{}}
 	if err := a.start(); err != nil {
 		a.Close()
 		return nil, err
@@ -152,7 +152,7 @@ func (a *Attachment) forward(p *packet, dir middlebox.Dir, from Device) {
 		}
 		shard := int(key.Client.Addr().As16()[15]) % shards
 		line := a.lines[2*shard+int(dir)]
-		followed := v.TCP.Reassemble || v.TCP.Check == middlebox.Strict
+		followed := v.TCP.Reassemble || v.TCP.Check == middlebox.Strict || v.TCP.Check == middlebox.Watch
 		if p.proto != middlebox.TCP || !followed {
 			line.Add(v.At, p.ip, to)
 			return

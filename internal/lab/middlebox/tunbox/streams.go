@@ -65,13 +65,20 @@ func (s *stream) advance(to uint32) {
 	}
 }
 
+// A connection is both streams of a flow.
+type connection struct {
+	streams [2]stream // by Dir
+	taps    taps
+}
+
 // streams are the TCP boxes that follow each connection's bytes: the one that
-// reassembles, and the strict check. They are safe for concurrent use.
+// reassembles, the strict check and the watch. They are safe for concurrent use.
 type streams struct {
-	tracks func(middlebox.FlowKey) bool
+	tracks  func(middlebox.FlowKey) bool
+	watched func(key middlebox.FlowKey, report string)
 
 	mu    sync.Mutex
-	flows map[middlebox.FlowKey]*[2]stream // by Dir
+	flows map[middlebox.FlowKey]*connection
 	begun int
 }
 
@@ -80,8 +87,14 @@ func (b *streams) pass(p *packet, key middlebox.FlowKey, dir middlebox.Dir, at t
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	flow := b.flow(key)
-	own, other := &flow[dir], &flow[1-dir]
+	own, other := &flow.streams[dir], &flow.streams[1-dir]
 	seg := segment{from: p.seq, to: p.nextSeq(), at: at, ip: p.ip}
+	if boxes.Check == middlebox.Watch {
+		b.watch(&flow.taps, p, key, dir)
+		if !boxes.Reassemble {
+			return []segment{seg}
+		}
+	}
 	if p.flags&flagSYN != 0 && (!own.open || own.first != p.seq) {
 		*own = stream{open: true, first: p.seq, next: p.seq}
 	}
@@ -99,7 +112,18 @@ func (b *streams) pass(p *packet, key middlebox.FlowKey, dir middlebox.Dir, at t
 	return ready
 }
 
-func (b *streams) flow(key middlebox.FlowKey) *[2]stream {
+func (b *streams) watch(t *taps, p *packet, key middlebox.FlowKey, dir middlebox.Dir) {
+	switch {
+	case dir == middlebox.Down && p.flags&flagACK != 0:
+		t.acknowledged(p.ack())
+	case dir == middlebox.Up && p.seq != p.nextSeq():
+		if report := t.sent(segment{from: p.seq, to: p.nextSeq()}); report != "" {
+			b.watched(key, report)
+		}
+	}
+}
+
+func (b *streams) flow(key middlebox.FlowKey) *connection {
 	if flow := b.flows[key]; flow != nil {
 		return flow
 	}
@@ -111,6 +135,6 @@ func (b *streams) flow(key middlebox.FlowKey) *[2]stream {
 			}
 		}
 	}
-	b.flows[key] = new([2]stream)
+	b.flows[key] = new(connection)
 	return b.flows[key]
 }
