@@ -61,9 +61,12 @@ type TCP struct {
 // AdoptTCP takes over conn.
 func (*Set) AdoptTCP(conn *net.TCPConn, notify func()) (*TCP, error) {
 	c := &TCP{TCPConn: conn}
-	c.start(8<<10, notify, func(p []byte) (int, netip.AddrPort, error) {
-		n, err := conn.Read(p)
-		return n, netip.AddrPort{}, err
+	var ended error // a read after the end could take the error of a later reset from the socket's owner
+	c.start(8<<10, notify, func(p []byte) (n int, _ netip.AddrPort, _ error) {
+		if ended == nil {
+			n, ended = conn.Read(p)
+		}
+		return n, netip.AddrPort{}, ended
 	})
 	return c, nil
 }

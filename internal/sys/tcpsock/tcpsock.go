@@ -8,7 +8,7 @@
 //     EOF, so Read believes an EOF only if a FIN really arrived.
 //   - It drops a byte that was sent as urgent data. A Conn keeps it in line.
 //
-// The kernel's counters are read on Linux only; see Exact.
+// The kernel's counters are read on Linux only; see Exact and Proven.
 package tcpsock
 
 import (
@@ -61,9 +61,12 @@ type Stream struct {
 	read         atomic.Uint64
 	written      atomic.Uint64
 	writeClosed  atomic.Bool // once set, written is final
+	finQueued    atomic.Bool // and the kernel took the FIN
 	writeFailed  atomic.Bool
 	sawEOF       atomic.Bool
 	timedOut     atomic.Bool
+	hadError     atomic.Bool // takeError has found one
+	proven       Progress    // what Proven has found so far
 }
 
 // NewStream takes over tcp, which must not have been read or written yet.
@@ -212,8 +215,18 @@ func (c *Stream) noteFailure(err error) {
 // TimedOut reports whether the connection ended because the peer fell silent, whichever
 // call the kernel told. It takes a pending error, so Read must have failed or ended.
 func (c *Stream) TimedOut() bool {
-	c.noteFailure(c.takeError())
+	c.takeError()
 	return c.timedOut.Load()
+}
+
+// takeError notes the socket's pending error, which the kernel reports only once.
+func (c *Stream) takeError() {
+	var pending error
+	_ = c.control.Control(func(fd uintptr) { pending = pendingError(fd) })
+	if pending != nil {
+		c.hadError.Store(true)
+		c.noteFailure(pending)
+	}
 }
 
 // Forgotten reports whether a peer that had sent its FIN, and had every byte, has reset a
@@ -229,7 +242,11 @@ func (c *Stream) Written() uint64 { return c.written.Load() }
 // CloseWrite sends a FIN after the queued bytes. No Write may be in progress.
 func (c *Stream) CloseWrite() error {
 	c.writeClosed.Store(true)
-	return c.tcp.CloseWrite()
+	err := c.tcp.CloseWrite()
+	if err == nil {
+		c.finQueued.Store(true)
+	}
+	return err
 }
 
 // Progress says how far the peer's TCP has acknowledged what was written.

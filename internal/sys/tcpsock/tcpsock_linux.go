@@ -48,15 +48,6 @@ func stateOf(fd uintptr) (state, error) {
 	}, nil
 }
 
-func (c *Stream) takeError() (err error) {
-	_ = c.control.Control(func(fd uintptr) {
-		if code, _ := unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_ERROR); code != 0 {
-			err = unix.Errno(code)
-		}
-	})
-	return err
-}
-
 // Queued returns how many bytes wait to be read, not counting a FIN.
 func (c *Stream) Queued() uint64 {
 	var n int

@@ -35,4 +35,3 @@ func SmallSegments(*net.TCPListener) {}
 func (c *Conn) fixReceive(int) bool { return false }
 func (c *Conn) freeReceive()        {}
 func (c *Conn) openWindow(int)      {}
-func (c *Stream) takeError() error  { return nil }
