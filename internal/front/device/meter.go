@@ -66,11 +66,11 @@ type meter struct {
 	short      int
 	pack       func()
 	resetAt    time.Time
-	resetAcked bool // one of its resets has said how much it got
+	resetAck   int64 // how much one of its resets said that it got, or never
 }
 
 func newMeter(link *link, pair socketPair) *meter {
-	return &meter{link: link, pair: pair, finSent: never, stopAt: never, finArrived: never, window: smallBuffer / 2}
+	return &meter{link: link, pair: pair, finSent: never, stopAt: never, finArrived: never, resetAck: never, window: smallBuffer / 2}
 }
 
 // offsetNear returns the offset of a sequence number, given one within 2 GB of it.
@@ -84,11 +84,7 @@ func (m *meter) inbound(segment header.TCP) {
 	defer m.mu.Unlock()
 	flags := segment.Flags()
 	if flags.Contains(header.TCPFlagRst) {
-		m.resetAt = time.Now()
-		// It may be the only acknowledgement of the last bytes that the application read.
-		if ack := offsetNear(m.acked, m.ours, segment.AckNumber()); m.open && flags.Contains(header.TCPFlagAck) && ack <= m.sent {
-			m.acked, m.resetAcked = max(m.acked, min(ack, m.finSent)), true
-		}
+		m.noteResetLocked(segment)
 	}
 	if !m.open || flags&(header.TCPFlagSyn|header.TCPFlagRst|header.TCPFlagAck) != header.TCPFlagAck {
 		return
@@ -110,6 +106,23 @@ func (m *meter) inbound(segment header.TCP) {
 		}
 	}
 }
+
+// noteResetLocked takes a reset's acknowledgement, which may be the only one of the last bytes that the application read.
+func (m *meter) noteResetLocked(segment header.TCP) {
+	m.resetAt = time.Now()
+	if !m.open || !segment.Flags().Contains(header.TCPFlagAck) {
+		return
+	}
+	ack := offsetNear(m.acked, m.ours, segment.AckNumber())
+	if m.acked <= ack && ack <= m.sent {
+		m.resetAck = min(ack, m.finSent)
+		m.acked = max(m.acked, m.resetAck)
+	}
+}
+
+// countIsFinalLocked reports whether a reset has said how much the application got. A reset is the last
+// word of its sender, so one that another acknowledgement exceeds was not the application's.
+func (m *meter) countIsFinalLocked() bool { return m.resetAck == min(m.acked, m.finSent) }
 
 // keepWindow hides from the stack that an open window has shrunk below what is in flight, as when
 // an application lowers its buffer. The stack would neither send again a segment that no longer
@@ -282,14 +295,14 @@ func (m *meter) progress() (acked uint64, end, quiet bool) {
 func (m *meter) awaitsReset() bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return !m.resetAt.IsZero() && !m.resetAcked && m.acked < min(m.sent, m.finSent)
+	return !m.resetAt.IsZero() && !m.countIsFinalLocked() && m.acked < min(m.sent, m.finSent)
 }
 
 // mostReceived returns how many bytes the application can have got.
 func (m *meter) mostReceived() uint64 {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.resetAcked {
+	if m.countIsFinalLocked() {
 		return uint64(min(m.acked, m.finSent))
 	}
 	return uint64(min(m.sent, m.finSent))

@@ -8,6 +8,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip"
 	"gvisor.dev/gvisor/pkg/tcpip/adapters/gonet"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"gvisor.dev/gvisor/pkg/tcpip/link/channel"
 	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
 	"gvisor.dev/gvisor/pkg/waiter"
 )
@@ -74,4 +75,30 @@ func TestACutBoundsWhatAGuestReadThoughItsResetIsLost(t *testing.T) {
 			t.Errorf("it counts %d to %d bytes of the 100 that were read", n, most)
 		}
 	})
+}
+
+// Such a reset is of an earlier connection between the same ports, or from a box on the way. The program reads on.
+func TestAResetThatTheProgramDidNotSendMakesNoCountExact(t *testing.T) {
+	const ours, sent = 5000, 7000
+	type step struct {
+		flags header.TCPFlags
+		ack   int
+	}
+	const ack, reset = header.TCPFlagAck, header.TCPFlagRst | header.TCPFlagAck
+	for name, steps := range map[string][]step{
+		"before the first byte":     {{reset, -4000}},
+		"behind an acknowledgement": {{ack, 1400}, {reset, 700}},
+		"outrun by one":             {{reset, 700}, {ack, 1400}},
+	} {
+		m := newMeter(&link{Endpoint: channel.New(0, 1500, "")}, socketPair{})
+		m.open, m.ours, m.sent = true, ours, sent
+		for _, s := range steps {
+			segment := make(header.TCP, header.TCPMinimumSize)
+			segment.Encode(&header.TCPFields{AckNum: uint32(ours + s.ack), DataOffset: header.TCPMinimumSize, Flags: s.flags})
+			m.inbound(segment)
+		}
+		if most := m.mostReceived(); most != sent {
+			t.Errorf("%s: at most %d bytes are said to have arrived, of %d that may have", name, most, sent)
+		}
+	}
 }
