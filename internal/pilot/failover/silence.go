@@ -102,7 +102,7 @@ func (s *Session) planSilence(now Time) {
 	r := s.rule(s.evidence(), s.missed, s.Core.ExitOverloaded())
 	if s.cutOff, s.ease = r.tryOtherRelays, r.ease; r.takeOver && s.hadItsChance(now) {
 		if s.copied || !s.mayHold(s.exit) {
-			s.TakeOver(now)
+			s.leavePrimary(now)
 			return
 		}
 		s.stepAside(now)
