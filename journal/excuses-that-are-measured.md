@@ -17,4 +17,4 @@ The simulator says that about 3 trickles in 1,000 take over four minutes, so tha
 
 The trials of failover ran 30 times under the race detector, 24 at once on six cores, which is several times as crowded as in CI. None broke P4's 5 s, so the excuse was never asked for.
 Checks that were not changed did fail there. `TestDistantStandbyDelaysNoRequest` measured slow fetches in five runs, and `TestPausePrimary` and `TestPrimaryReturnsWithAnEmptyDisk` each missed its goal by under a second once.
-`TestDrainResetsWhatOutlastsIt` once logged a failover during a drain, which is not traced.
+`TestDrainResetsWhatOutlastsIt` once logged a failover during a drain, which [was a bug](bugs/a-failover-at-the-end-of-a-drain.md).

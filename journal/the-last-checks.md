@@ -17,7 +17,7 @@ These were seen, and not traced:
 
 - One download of 200 stood for 51 s after an outage, at an exit with 512 MiB. Two repeats passed.
 - The status said `no_exit` for three samples while 3.7 KB came on a lone throttled carrier.
-- One failover had no dead exit. It followed a sleep in an outage. That record's checker looks back only 305 s for a crash, so an earlier one could explain it. The record was not examined again, so this is unconfirmed.
+- One failover had no dead exit. It followed a sleep in an outage. That record's checker looks back only 305 s for a crash, so an earlier one could explain it. The record was not examined again, but [the simulator shows that case](bugs/a-failover-at-the-end-of-a-drain.md#the-failover-after-a-sleep).
 - In 3 of 14 random histories of extensions, an account gained one or ten days too many. Each had two writers and three failed commands.
 
 ## The simulator and chaos

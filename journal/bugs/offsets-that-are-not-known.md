@@ -20,3 +20,13 @@ The client logged a reset when the stream ended, and called its count exact. If 
 
 We compared every event with what real programs got: on loopback, on another host, through the device and as its guest, for eight sizes from 100 bytes to 3 MB.
 Each program read late, or closed unread, or had its client stopped, in which case the other host's packets were also being lost. No event of the 96 streams was wrong.
+
+## A guest that read 7,000 bytes more
+
+A guest on a lossy link once read 7,000 bytes more than `down_delivered`, and nobody had looked at the event's other fields. That is what a lower bound looks like when the guest's last acknowledgements and its reset are lost.
+`TestAGuestOnALossyLinkGetsNoMoreAndNoLessThanIsStated` cuts 150 downloads in three ways, at 20% loss each way between a container and its host. In three runs, 19 of 450 events had bounds, and 8 guests read more than the lower one.
+None read more than `down_at_most`, and no exact count was wrong. The link had no delay or reordering, since the test machine's kernel lacks netem.
+
+Reading the code did show one way to a false `down_exact`. Any reset whose acknowledgement was not above what we had sent made the count final, even one from an earlier connection between the same ports.
+The program then read on, and a later cut stated its last acknowledgement as exact. A reset now counts only while no other acknowledgement exceeds its own. This was not seen with real packets.
+`TestAResetThatTheProgramDidNotSendMakesNoCountExact` scripts it.

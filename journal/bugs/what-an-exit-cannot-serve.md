@@ -26,6 +26,6 @@ The other six were silent for 5 to 9 s. Three crowded cores may explain those, b
 | Refuse to start, and give the demo a hidden flag | Written, and dropped. The exit can tell by itself whether it is part of a real network. |
 | Refuse to start unless the exit's address is on loopback | Chosen. |
 
-**What remains.** An exit on loopback, such as the demo's, still counts what its kernel took on those systems. So does one that shares a sandbox with its only relay and is given such an address.
+**What remained.** An exit on loopback, such as the demo's, still counted what its kernel took on those systems. It now [confirms only what it can prove](what-a-kernel-without-counts-shows.md).
 
 **Test.** `TestUnderGVisorAnExitStartsOnlyOnLoopback`.
