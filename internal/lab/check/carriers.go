@@ -213,7 +213,9 @@ func (c *client) checkCarriers(j *judge) {
 	for _, app := range c.streams {
 		if load.Kind(app.Stream.Kind) != load.HalfClose { // its origin waits on purpose
 			for _, stall := range app.Stream.Stalls {
-				c.checkStall(j, app, stall)
+				for _, standstill := range c.standstills(app, stall) {
+					c.checkStall(j, app, standstill)
+				}
 				c.checkReach(j, app, stall)
 			}
 		}

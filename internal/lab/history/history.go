@@ -72,6 +72,9 @@ type Stream struct {
 	// Stalls are the times, StallFloor or longer, for which the application
 	// was owed bytes and received none.
 	Stalls []Span `json:"stalls,omitempty"`
+	// Trickles are the times, StallFloor or longer, for which a destination
+	// read an upload and got too little to acknowledge.
+	Trickles []Trickle `json:"trickles,omitempty"`
 	// Silences are the times, StallFloor or longer, for which a chat had nothing
 	// to send and waited for nothing, or a destination held back its reply.
 	Silences []Span `json:"silences,omitempty"`
@@ -85,6 +88,14 @@ const StallFloor = time.Second
 type Span struct {
 	From time.Time `json:"from"`
 	To   time.Time `json:"to"`
+	// Read, in a stall, is how many bytes the application had read before it.
+	Read int64 `json:"read,omitempty"`
+}
+
+// A Trickle is a time in which a destination read bytes and wrote none.
+type Trickle struct {
+	Wrote    int64       `json:"wrote"`    // the bytes that it had written before
+	Arrivals []time.Time `json:"arrivals"` // when it read some, in order
 }
 
 // Length returns how long the span lasted.

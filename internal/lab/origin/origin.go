@@ -182,12 +182,9 @@ func (s *Server) serveTurns(stream *traffic.Stream) error {
 func readRequest(stream *traffic.Stream, t traffic.Turn) error {
 	var acknowledge func(int)
 	if t.AckEvery > 0 {
-		var unacked int64
-		acknowledge = func(n int) {
-			unacked += int64(n)
-			_ = stream.Write(unacked / int64(t.AckEvery)) // see serveTurns
-			unacked %= int64(t.AckEvery)
-		}
+		a := &acknowledger{stream: stream, every: int64(t.AckEvery), since: time.Now()}
+		defer a.endStep()
+		acknowledge = a.arrived
 	}
 	if err := stream.Read(t.Up, acknowledge); err != nil || !t.HalfClose {
 		return err

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -52,6 +53,14 @@ func (s *Stream) ID() uint64 { return s.rec.ID }
 func (s *Stream) Rested(since time.Time) {
 	if now := time.Now(); now.Sub(since) >= history.StallFloor {
 		s.rec.Silences = append(s.rec.Silences, history.Span{From: since, To: now})
+	}
+}
+
+// Trickled records when this side read bytes, if it has written nothing for long
+// since then. It belongs to the reader, and no write may be in progress.
+func (s *Stream) Trickled(since time.Time, arrivals []time.Time) {
+	if len(arrivals) > 0 && time.Since(since) >= history.StallFloor {
+		s.rec.Trickles = append(s.rec.Trickles, history.Trickle{Wrote: s.rec.Wrote, Arrivals: slices.Clone(arrivals)})
 	}
 }
 
@@ -201,7 +210,7 @@ func (s *Stream) Read(n int64, progress func(int)) error {
 		offset, asked := s.rec.Read, time.Now()
 		m, err := s.read((*buf)[:min(n, int64(len(*buf)))])
 		if now := time.Now(); s.rec.Side == history.App && now.Sub(asked) >= history.StallFloor {
-			s.rec.Stalls = append(s.rec.Stalls, history.Span{From: asked, To: now})
+			s.rec.Stalls = append(s.rec.Stalls, history.Span{From: asked, To: now, Read: offset})
 		}
 		if err != nil {
 			return s.unexpected(err)
