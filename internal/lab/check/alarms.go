@@ -1,6 +1,7 @@
 package check
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -16,6 +17,8 @@ const (
 	alarmLimit, alarmWindow = 2, 5 * time.Minute
 	// adapt is how long a client may take to learn that its network has changed.
 	adapt = 15 * time.Second
+	// forcedAfter is how much of the abandonLimit before an alarm a link must take by itself, to have forced it.
+	forcedAfter = 2 * time.Second
 )
 
 func (c *client) checkAlarms(j *judge) {
@@ -33,9 +36,13 @@ func (c *client) checkAlarms(j *judge) {
 		if closed, ok := c.closedUnrevived(e); ok && c.untouched(k, e.Time, closed.Time) {
 			j.fail(carriersKept, []record{e, closed}, "the healthy carrier to %s was abandoned, and closed %v later", e.Event.Relay, round(closed.Time.Sub(e.Time)))
 		}
+		j.FalseAlarms++
+		if c.linkForced(k, e.Time) {
+			j.ForcedAlarms++
+			continue
+		}
 		alarms = append(alarms, e)
 	}
-	j.FalseAlarms += len(alarms)
 	byTime(alarms)
 	var recent []record
 	for _, e := range alarms {
@@ -47,6 +54,18 @@ func (c *client) checkAlarms(j *judge) {
 			j.fail(carriersHealthy, recent, "healthy carriers were abandoned %d times in %v", len(recent), round(e.Time.Sub(recent[0].Time)))
 		}
 	}
+}
+
+// linkForced reports whether k's link was so late before an alarm that no client could have told it from a freeze.
+func (c *client) linkForced(k carrier, alarm time.Time) bool {
+	source, err := netip.ParseAddrPort(k.flow[0].Flow.Src)
+	if err != nil {
+		return false
+	}
+	return slices.ContainsFunc(c.lateness, func(late span) bool {
+		held := earlier(late.to, alarm).Sub(later(late.from, alarm.Add(-abandonLimit)))
+		return held >= forcedAfter && late.by.Fault.Target == source.Addr().String()
+	})
 }
 
 // closedUnrevived returns the event with which the client gave up an abandoned carrier's socket.

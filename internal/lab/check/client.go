@@ -63,6 +63,7 @@ type faults struct {
 	relays    []span // a relay was
 	crashes   []span // the client was
 	throttles []span
+	lateness  []span // of the client's links, by no doing of its own
 	wipes     []span
 	revoked   []span // the client's account was
 	changes   []span // of the network's loss, delay or rate, and the time to adapt
@@ -81,6 +82,8 @@ func faultsOf(list []record) (f faults) {
 			spans = &f.revoked
 		case r.Fault.Kind == history.Throttle:
 			spans = &f.throttles
+		case r.Fault.Kind == history.LinkLate:
+			spans = &f.lateness
 		case strings.HasPrefix(r.Fault.Detail, "set ") && !strings.HasPrefix(r.Fault.Detail, "set relay."):
 			f.changes = append(f.changes, span{r.Time, r.Time.Add(adapt), r})
 			continue
@@ -141,6 +144,7 @@ func newClient(recs records, shared faults, dests map[uint64]record) *client {
 		relays:    shared.relays,
 		crashes:   join(own.crashes, shared.crashes),
 		throttles: join(own.throttles, shared.throttles),
+		lateness:  own.lateness,
 		wipes:     own.wipes,
 		revoked:   own.revoked,
 		changes:   join(own.changes, shared.changes),

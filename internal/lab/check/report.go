@@ -136,8 +136,9 @@ type Report struct {
 
 // Counts are of things that break no clause by themselves, but that have a price.
 type Counts struct {
-	FalseAlarms int `json:"false_alarms"`  // healthy quic carriers that were abandoned
-	Excused     int `json:"excused_flows"` // old flows that a NAT made look new
+	FalseAlarms  int `json:"false_alarms"`  // healthy quic carriers that were abandoned
+	ForcedAlarms int `json:"forced_alarms"` // those of them that a late link forced
+	Excused      int `json:"excused_flows"` // old flows that a NAT made look new
 	// Forgiven flows were a seventh, or within a second of another, and passed only by the rule for those.
 	Forgiven  int `json:"forgiven_flows"`
 	Penalties int `json:"penalties"` // that the middlebox imposed
@@ -145,11 +146,16 @@ type Counts struct {
 
 // Add adds other counts to c.
 func (c *Counts) Add(o Counts) {
-	*c = Counts{c.FalseAlarms + o.FalseAlarms, c.Excused + o.Excused, c.Forgiven + o.Forgiven, c.Penalties + o.Penalties}
+	c.FalseAlarms += o.FalseAlarms
+	c.ForcedAlarms += o.ForcedAlarms
+	c.Excused += o.Excused
+	c.Forgiven += o.Forgiven
+	c.Penalties += o.Penalties
 }
 
 func (c Counts) String() string {
-	return fmt.Sprintf("%d moved flows excused, %d flows over the limit for that reason, %d penalties, %d false alarms", c.Excused, c.Forgiven, c.Penalties, c.FalseAlarms)
+	return fmt.Sprintf("%d moved flows excused, %d flows over the limit for that reason, %d penalties, %d false alarms (%d forced by the link)",
+		c.Excused, c.Forgiven, c.Penalties, c.FalseAlarms, c.ForcedAlarms)
 }
 
 // Add merges in the report on other clients of the same run.

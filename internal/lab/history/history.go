@@ -205,6 +205,9 @@ const (
 	Wipe      = "wipe"    // a stopped node's state folder is emptied or replaced
 	Penalty   = "penalty" // the middlebox freezes the client's new flows, having counted too many
 	Revoke    = "revoke"  // the client's account is revoked
+	// LinkLate is a time for which fades and neighbours alone would hold a ping of the client's.
+	// Its Target is the client's address on that link.
+	LinkLate = "link_late"
 	// ClockStep is a jump of a client's clock. It excuses nothing, so whoever steps
 	// a clock must give that client's events their true times.
 	ClockStep = "clock_step"

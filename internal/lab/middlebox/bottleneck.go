@@ -24,6 +24,8 @@ type bottleneck struct {
 	queue   [2]queue
 	policer [2]policer
 	beside  *neighbours // nil until it has had any
+	// withoutUsers are the queues as they would be with the neighbours' packets alone in them.
+	withoutUsers [2]queue
 }
 
 // neighbours are all those of one link. They meet its queues, loss and delay, and no censor.
@@ -55,6 +57,7 @@ func (e *Engine) refit(now time.Time, b *bottleneck) {
 	for d := range b.queue {
 		if b.Recording[d] != was.Recording[d] || b.Vary[d] != was.Vary[d] || b.TraceFrom != was.TraceFrom {
 			b.queue[d].follow(now, b.Trace(Dir(d)), b.began.Add(-b.TraceFrom))
+			b.withoutUsers[d].follow(now, b.queue[d].trace, b.queue[d].origin)
 		}
 	}
 	if !slices.Equal(b.Neighbours, was.Neighbours) {
@@ -124,6 +127,7 @@ func (e *Engine) carryBeside(now time.Time, b *bottleneck, d Dir, size int) Verd
 	if !ok {
 		return Verdict{Cause: CauseQueue}
 	}
+	b.join(&b.withoutUsers[d], now, d, size)
 	if n.loss[d].lose(out, b.Loss[d], pol, n.rng) {
 		return Verdict{Cause: CauseLoss}
 	}

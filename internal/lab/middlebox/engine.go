@@ -187,6 +187,9 @@ func (e *Engine) shape(now time.Time, f *flow, p *Packet) (time.Time, Cause) {
 		return now, CauseQueue
 	}
 	link.catchUp(now)
+	if d == Up {
+		e.noteLateness(now, f.sub)
+	}
 	if !f.policer[d].admit(now, p.Size, pol.FlowPolice[d], pol.PoliceBurst) {
 		return now, CausePolicer
 	}

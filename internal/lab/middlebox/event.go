@@ -26,6 +26,7 @@ const (
 	EventBlackout      = "blackout" // one for each subscriber
 	EventBlackoutOver  = "blackout_over"
 	EventPenalty       = "penalty"
+	EventLinkLate      = "link_late"    // without the subscriber's own bytes; Detail is its address on that link
 	EventFault         = "fault"        // Detail is its text; its effects follow
 	EventFaultFailed   = "fault_failed" // a scripted one; Cause says why
 )

@@ -34,6 +34,8 @@ func (ev Event) Record() history.Record {
 		r.Fault.Kind = history.Burn
 	case EventFlowThrottled:
 		r.Fault.Kind, r.Fault.Until = history.Throttle, ev.Until
+	case EventLinkLate:
+		r.Fault = &history.Fault{Kind: history.LinkLate, Target: ev.Detail, Until: ev.Until}
 	case EventBlackout, EventBlackoutOver:
 		r.Fault.Kind = history.Blackout
 		r.Fault.OneWay = oneWay

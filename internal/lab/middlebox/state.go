@@ -49,6 +49,7 @@ type subscriber struct {
 	punished time.Time             // flows that start before this are born frozen
 	ended    map[FlowKey]time.Time // when its latest flows did
 	dials    []time.Time           // when its flows of the last DialWindow started, oldest first
+	sampled  time.Time             // when the engine last asked whether its link was late
 	stats    SubscriberStats
 }
 
