@@ -19,7 +19,16 @@ The bytes that complete a step count only when their acknowledgement arrives, so
 
 In a fade, or behind a neighbour's queue, a ping can take over 2 s with none of our bytes on the link. P4 then makes the client abandon the carrier, and `carriers.healthy` counted that against it.
 
-The middlebox now keeps a second pair of queues that hold only the neighbours' packets, and logs `link_late` when a ping and its answer would wait over 2 s in those. An alarm is excused if one such time covers 2 s of the 3 s before it.
+The middlebox now keeps a second pair of queues that hold only the neighbours' packets, and logs `link_late` when a ping and its answer would wait over 2 s in those. An alarm is excused if one such time covers the whole of the 2 s before it.
 
 We did not run a second link with a neighbour of its own. That costs twice as much, cannot be done with real neighbours, and describes a queue that never existed. Ours is part of the real one, so it errs against the client.
-It excuses 45 of 545 alarms in `lab field`. A prototype with a second link, which also counted the round trip, put a quarter of the alarms down to the link. With these excused, 17 of the 3,000 users still break a clause.
+As first written it excused 45 of 545 alarms in `lab field`. A prototype with a second link, which also counted the round trip, put a quarter of the alarms down to the link. With these excused, 17 of the 3,000 users still broke a clause.
+
+## A second reading
+
+A model that had not written these changes compared them with the old checks.
+
+- **Uploads are judged as strictly as P4 says.** A stall is cut only where the origin read a byte of that stream, and only if no acknowledgement was on its way down. Each piece must still be under 5 s.
+- **The excuse for alarms was too wide, and was narrowed.** It took any 2 s of the 3 s before an alarm. A link that was late from 3 s to 1 s before it had delivered its answers in time, so that alarm was the client's own.
+  Now the answer to a ping sent 2 s before the alarm must have been unable to arrive before it.
+- No other clause reads `link_late`. P4's 3 s and 5 s are unchanged.

@@ -17,7 +17,7 @@ const (
 	alarmLimit, alarmWindow = 2, 5 * time.Minute
 	// adapt is how long a client may take to learn that its network has changed.
 	adapt = 15 * time.Second
-	// forcedAfter is how much of the abandonLimit before an alarm a link must take by itself, to have forced it.
+	// forcedAfter is how long before an alarm the link must have begun to hold every answer by itself, to have forced it.
 	forcedAfter = 2 * time.Second
 )
 
@@ -63,8 +63,8 @@ func (c *client) linkForced(k carrier, alarm time.Time) bool {
 		return false
 	}
 	return slices.ContainsFunc(c.lateness, func(late span) bool {
-		held := earlier(late.to, alarm).Sub(later(late.from, alarm.Add(-abandonLimit)))
-		return held >= forcedAfter && late.by.Fault.Target == source.Addr().String()
+		unanswerable := !late.from.After(alarm.Add(-forcedAfter)) && !late.to.Before(alarm)
+		return unanswerable && late.by.Fault.Target == source.Addr().String()
 	})
 }
 

@@ -13,7 +13,8 @@ func TestOnlyAnAlarmThatTheLinkForcedIsExcused(t *testing.T) {
 		want     Outcome
 	}{
 		"late through the alarm":    {217.3, 221, "10.0.0.1", Held},
-		"late for 2 s of the 3":     {217, 219, "10.0.0.1", Held},
+		"late for the last 2 s":     {218, 220, "10.0.0.1", Held},
+		"answered before the alarm": {217, 219.9, "10.0.0.1", Broken},
 		"late too long before":      {215, 218.9, "10.0.0.1", Broken},
 		"late only just before":     {218.1, 225, "10.0.0.1", Broken},
 		"another uplink's lateness": {217.3, 221, "10.0.0.2", Broken},

@@ -18,7 +18,8 @@ func (e *Engine) noteLateness(now time.Time, s *subscriber) {
 	}
 	s.sampled = now
 	if held := s.link.heldWithoutUsers(now); held > lateAfter {
-		e.emit(now, Event{Event: EventLinkLate, Subscriber: s.id, Detail: s.addr.String(), Until: now.Add(held)})
+		answered := now.Add(held + s.link.RTT)
+		e.emit(now, Event{Event: EventLinkLate, Subscriber: s.id, Detail: s.addr.String(), Until: answered})
 	}
 }
 

@@ -40,7 +40,7 @@ func TestALinkIsLateInALongFade(t *testing.T) {
 		}
 		for _, ev := range late {
 			from, until := ev.Time.Sub(epoch), ev.Until.Sub(epoch)
-			if from < 9900*time.Millisecond || from > 11*time.Second || until > 13010*time.Millisecond {
+			if from < 9900*time.Millisecond || from > 11*time.Second || until > 13110*time.Millisecond {
 				t.Errorf("%s: late from %v until %v", key, from, until)
 			}
 		}
