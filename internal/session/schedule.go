@@ -20,6 +20,9 @@ const (
 	// That must come sooner at a crawl, and on Ordered paths, which carry those
 	// classes apart from the first.
 	laterTurn, laterSlowTurn = 12, 4
+	// On a slow link those turns are too few. So a stream that has been in line for
+	// starvedAfter also gets every other turn that no short flight wants.
+	starvedAfter = 250 * time.Millisecond
 	// At a crawl streams share a packet in pieces.
 	crawlPiece = 300
 )
@@ -42,6 +45,7 @@ type place struct {
 	class  int     // the queue that it is in
 	flight float64 // bytes, decayed
 	sentAt Time
+	since  Time // when it joined its line
 }
 
 func (st *Stream) class() int {
@@ -72,7 +76,7 @@ func (q *schedule) add(st *Stream) {
 		}
 		p.sentAt = st.s.now
 	}
-	p.queued, p.class = true, st.class()
+	p.queued, p.class, p.since = true, st.class(), st.s.now
 	q.classes[p.class].push(st)
 }
 
@@ -94,6 +98,11 @@ func (q *schedule) rivals() bool {
 
 // first returns the class that this turn goes to, if it has anything to send.
 func (q *schedule) first() int {
+	if q.turn%2 == 1 && q.classes[0].Len() == 0 {
+		if class, ok := q.starved(); ok {
+			return class
+		}
+	}
 	switch {
 	case (q.ordered || q.crawling) && q.turn%laterSlowTurn == 0:
 		return 1 + q.turn/laterSlowTurn%bulkClass
@@ -101,6 +110,21 @@ func (q *schedule) first() int {
 		return 1 + q.turn/laterTurn%bulkClass
 	}
 	return 0
+}
+
+// starved returns the later class whose next stream has been in line for longest, if that is too long.
+func (q *schedule) starved() (class int, ok bool) {
+	longest := starvedAfter
+	for i := 1; i <= bulkClass; i++ {
+		if q.classes[i].Len() == 0 {
+			continue
+		}
+		st := q.classes[i].front()
+		if waited := st.s.now - st.place.since; waited > longest {
+			class, longest = i, waited
+		}
+	}
+	return class, class > 0
 }
 
 // peek returns the stream whose turn it is, or nil.
@@ -126,7 +150,7 @@ func (q *schedule) served(st *Stream, n int) {
 	from := &q.classes[p.class]
 	if class := st.class(); class > 0 || q.crawling {
 		from.pop()
-		p.class = class
+		p.class, p.since = class, st.s.now
 		q.classes[class].push(st)
 	}
 	from.endTurn(p.user)
