@@ -353,6 +353,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 
 ### Sessions and dials
 
+- [Old uploads starved beside younger ones](bugs/old-uploads-starved.md)
 - [A client outlives its account](bugs/an-account-that-ends.md)
 - [An expired certificate is refused](bugs/an-expired-certificate-is-refused.md), which replaces part of [A repeated login and an expired certificate passed](bugs/repeated-logins.md)
 - [A session was lost while its exits still held it](bugs/silence-is-not-an-answer.md), whose last section is replaced by [A port that refuses ends no session](a-refusing-port-ends-no-session.md)
@@ -637,6 +638,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 
 ### Tests and the checker
 
+- [The checker blamed the client for two things that it did not do](bugs/the-checker-blamed-the-client.md)
 - [What makes a swarm's run valid](bugs/a-valid-run.md)
 - [The checker asked less than the contract](bugs/clauses-that-asked-less.md)
 - [Tests that ran the checker and dropped its verdicts](bugs/verdicts-that-nobody-read.md)
