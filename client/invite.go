@@ -18,7 +18,13 @@ var ErrInviteRefused = pilot.ErrInviteRefused
 //
 // The Client does not store the link: give it to New next time. A Client that is
 // closed takes none, but one whose account has ended does.
+//
+// A short address is fetched first, which can take a minute. To bound that, call FetchInvite yourself.
 func (c *Client) SetInvite(link string) error {
+	link, err := c.FetchInvite(context.Background(), link)
+	if err != nil {
+		return err
+	}
 	invite, err := fleet.ParseInvite(link)
 	if err != nil {
 		return err

@@ -21,7 +21,7 @@ var layers = [][]string{
 	{"session", "join", "upgrade"},
 	{"standby", "metrics"},
 	{"carrier", "cover"},
-	{"fleet", "advice", "dial"},
+	{"fleet", "advice", "dial", "client/texts"},
 	{"pilot", "trunk"},
 	{"client", "exit", "relay"},
 	{"front"},

@@ -54,10 +54,33 @@ func (l *Language) warning(st report.Status) string {
 	return cmp.Or(strings.Join(sentences, " "), st.Warning)
 }
 
-// LinkError says what is wrong with a link that could not be read.
+// LinkError says what is wrong with a link that could not be read, or a short address that gave none.
 func (l *Language) LinkError(err error) string {
-	if errors.Is(err, fleet.ErrInviteDamaged) {
+	var lapse fleet.LapseError
+	switch {
+	case errors.Is(err, fleet.ErrInviteDamaged):
 		return l.Text("link_damaged")
+	case errors.Is(err, fleet.ErrAddressUnreachable):
+		return l.Text("link_unreachable") + "\n" + err.Error()
+	case errors.Is(err, fleet.ErrAddressUnknown):
+		return l.Text("link_unknown")
+	case errors.As(err, &lapse):
+		return l.Text(LapseKey(fleet.Lapse(lapse))) + "\n" + l.Text("account_ask")
 	}
 	return l.Text("link_invalid")
+}
+
+// LapseKey returns the key of the text that gives an account's state.
+func LapseKey(lapse fleet.Lapse) string {
+	switch lapse {
+	case fleet.NoLapse:
+		return "account_active"
+	case fleet.LapseSuspended:
+		return "account_suspended"
+	case fleet.LapseExpired:
+		return "account_expired"
+	case fleet.LapseSpent:
+		return "account_spent"
+	}
+	return "account_closed"
 }

@@ -25,6 +25,7 @@ import (
 	"larchway.example/larchway/internal/fleet/logdb/postgres"
 	"larchway.example/larchway/internal/fleet/service"
 	"larchway.example/larchway/internal/fleet/service/api"
+	"larchway.example/larchway/internal/fleet/service/pages"
 )
 
 func init() {
@@ -43,7 +44,10 @@ describes it, and "larchway accounts admin add" makes a token for it.
 In production, give a file from "larchway accounts key add" in place of the folder NET,
 so that the root key can stay offline. Several instances can share one PostgreSQL
 database. A change is confirmed once half of the exits have stored it too. No session
-depends on the service.`,
+depends on the service.
+
+It also answers the accounts' short addresses. With --pages-listen it does so on a port
+that has no API, which can be open to the public. "larchway pages set" says where that is.`,
 		Example: `  larchway accounts serve mynet --listen 127.0.0.1:8000
   larchway accounts serve shop.key --listen :8443 --tls-cert cert.pem --tls-key key.pem --database postgres://shop@db1,db2/shop`,
 	}
@@ -52,7 +56,7 @@ depends on the service.`,
 	database := f.String("database", "", "a postgres:// `URL` or an SQLite file (default: the folder's own log, or accounts.db beside the key)")
 	cert, key := f.String("tls-cert", "", "a PEM `file` with the certificate chain"), f.String("tls-key", "", "a PEM `file` with its private key")
 	perSecond := f.Int("rate", 1000, "the `number` of requests that each admin may make in a second")
-	prepareCells := cellFlags(f)
+	prepareCells, servePages := cellFlags(f), pagesFlags(cmd)
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	return onFolder(cmd, func(cmd *cobra.Command) error {
 		if *perSecond < 1 {
@@ -79,6 +83,12 @@ depends on the service.`,
 		if err != nil {
 			return err
 		}
+		addresses := &pages.Server{Service: s, Cells: addCells}
+		stopPages, err := servePages(addresses, log)
+		if err != nil {
+			return err
+		}
+		defer stopPages()
 		cli.OutliveHangup()
 		// The service outlasts the requests that are under way at a signal.
 		ctx, stop := context.WithCancel(context.WithoutCancel(cmd.Context()))
@@ -88,7 +98,7 @@ depends on the service.`,
 		running.Go(func() { s.Run(ctx) })
 		running.Go(func() { runCells(ctx) })
 		log.Info("listening", "addr", listener.Addr())
-		return serveAdmins(cmd.Context(), listener, api.Handler(ctx, s, addCells, *perSecond))
+		return serveAdmins(cmd.Context(), listener, addresses.Before(api.Handler(ctx, s, addCells, *perSecond)))
 	})
 }
 

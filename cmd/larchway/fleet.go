@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -24,6 +25,8 @@ said of those relays in the last 5 to 10 minutes. A relay looks "burned" if most
 of them cannot reach it, and "frozen" if their connections come up and then stop.
 One that can move does so sooner, once it is blocked for a third of its users.
 
+It tries each mirror as a client would, and warns of any that fails.
+
 NET may also be a file from "larchway fleet monitor". The exit status is 1 if no exit answers.`,
 		Example: `  larchway fleet status mynet
   larchway fleet status mynet --json | jq -r '.relays[] | select(.looks == "burned") | .name'`,
@@ -41,6 +44,9 @@ NET may also be a file from "larchway fleet monitor". The exit status is 1 if no
 			err = json.NewEncoder(cmd.OutOrStdout()).Encode(survey)
 		} else {
 			_, err = fmt.Fprint(cmd.OutOrStdout(), survey)
+		}
+		if info, statErr := os.Stat(args[0]); statErr == nil && info.IsDir() {
+			warnOfMirrors(cmd)
 		}
 		if err == nil && survey.Answered == 0 {
 			return errors.New("no exit answers")

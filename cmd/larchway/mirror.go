@@ -32,7 +32,9 @@ are all blocked fetches its own file from there. The files are signed and encryp
 so the server need not be trusted. Choose one that the censor would hate to block.
 
 Clients look no name up, so give an address of the server that will last. To
-change it, add the same URL again. Earlier links do not change.`,
+change it, add the same URL again. Earlier links do not change.
+
+This command and "larchway fleet status" try each mirror as a client would.`,
 		Example: `  larchway node set mynet --name e1 --mirror-dir /var/lib/larchway-exit-e1/mirror
   larchway mirror add mynet --url https://files.example.org/a1/ --ip 203.0.113.9`,
 	}
@@ -41,7 +43,7 @@ change it, add the same URL again. Earlier links do not change.`,
 	ip := f.String("ip", "", "the server's IP `address`")
 	pinFile := f.String("pin-cert", "", "PEM `file` of the server's certificate, if no public issuer signed it")
 	requireFlags(cmd, "url", "ip")
-	return publishing(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
+	return tryingMirrors(publishing(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
 		m, err := parseMirror(*folder, *ip, *pinFile)
 		if err != nil {
 			return err
@@ -54,7 +56,7 @@ change it, add the same URL again. Earlier links do not change.`,
 			fmt.Fprintln(cmd.ErrOrStderr(), `No exit writes its files yet: choose one with "larchway node set --mirror-dir", unless the accounts service writes them for cells.`)
 		}
 		return nil
-	})
+	}))
 }
 
 func folderURL(text string) string { return strings.TrimSuffix(strings.TrimSpace(text), "/") + "/" }

@@ -294,9 +294,9 @@ func TestARetiredNodesNameServesAnotherMachineInAList(t *testing.T) {
 func TestARestoredFolderKnowsTheLaterMirrorsAndMonitors(t *testing.T) {
 	d, exit := newLiveDesk(t)
 	d.run("mirror add --url https://old.example/m/ --ip 192.0.2.1")
-	d.forget("mirror remove --url https://old.example/m/", "fleet monitor --out monitor.json", "mirror add --url https://files.example/m/ --ip 192.0.2.1")
+	d.forget("mirror remove --url https://old.example:17444/m/", "fleet monitor --out monitor.json", "mirror add --url https://files.example/m/ --ip 192.0.2.1")
 	bob := d.invite("user add --name bob")
-	equal(t, "a new link's mirrors", []any{len(bob.Mirrors), bob.Mirrors[0].URL}, []any{1, "https://files.example/m/"})
+	equal(t, "a new link's mirrors", []any{len(bob.Mirrors), bob.Mirrors[0].URL}, []any{1, "https://files.example:17444/m/"})
 	equal(t, "the accounts that get a file", maps.Collect(exit.Records().Accounts()), map[fleet.Account]bool{bob.Account: false})
 	var m authority.Monitor
 	testkit.Check(t, statefile.Load("monitor.json", authority.MonitorVersion, &m))

@@ -30,12 +30,15 @@ func init() { root.AddCommand(setupCommand()) }
 // A setupRun is one call of "larchway setup".
 type setupRun struct {
 	setup.Wishes
+	accountsWishes
 	net, addr, account, identity, program string
 	exitAddr                              netip.Addr
 	upgrade, named                        bool
 
 	server *setup.Server
 	nodes  []setup.Node
+	// accounts is nil unless the server runs the accounts service, and zero if this run has not moved its pages.
+	accounts *setup.Accounts
 }
 
 func setupCommand() *cobra.Command {
@@ -45,13 +48,15 @@ func setupCommand() *cobra.Command {
 		Short: "Put a whole network on one server, and print the first invite",
 		Long: `Log in with ssh, become root with sudo, and start two exits and a relay there. The server
 needs Linux with systemd, and port 443 open for TCP and UDP. The network's key is made
-on this computer, and stays in a folder here.
+on this computer, and stays in a folder here. A network's first server also gets the
+accounts service, with a delegated key, which serves each account's short address.
 
 Running it again mends what is missing, and prints the same account's invite. Running it
 for another server adds that to the network, and clients learn of it by themselves.`,
 		Example: `  larchway setup root@203.0.113.1
   larchway setup ubuntu@second.example:2222 -i key.pem
-  larchway setup root@198.51.100.1 --relay-only`,
+  larchway setup root@198.51.100.1 --relay-only
+  larchway setup root@192.0.2.1 --accounts-only --pages-url https://my.example.org/`,
 		Args: cobra.ExactArgs(1),
 		RunE: r.run,
 	}
@@ -66,6 +71,7 @@ for another server adds that to the network, and clients learn of it by themselv
 	f.StringVarP(&r.identity, "identity", "i", "", "the `file` of your ssh key, if ssh does not find it")
 	f.StringVar(&r.program, "program", "", "the `file` of Larchway for the server's system and processor (default: this program)")
 	f.BoolVar(&r.upgrade, "upgrade", false, "replace the program on a server that has one, and reload its nodes")
+	r.addFlags(cmd)
 	return cmd
 }
 
@@ -85,12 +91,16 @@ func (r *setupRun) run(cmd *cobra.Command, args []string) (err error) {
 	if r.Port == 0 {
 		return errors.New("--port: 0 is not a port")
 	}
+	if err := r.read(cmd); err != nil {
+		return err
+	}
 	target := setup.Target{Destination: args[0], Messages: cmd.ErrOrStderr(), Password: func(again bool) ([]byte, error) { return askSudoPassword(cmd, again) }}
 	setIf(r.identity != "", &target.Options, []string{"-i", r.identity})
 	if r.server, err = setup.Open(cmd.Context(), target, addr); err != nil {
 		return err
 	}
 	defer r.server.Close()
+	r.accountsOnly = r.accountsOnly || r.server.HasOnlyAccounts()
 	program, err := r.programToInstall()
 	if err == nil {
 		err = r.makeFolder(cmd)
@@ -102,9 +112,17 @@ func (r *setupRun) run(cmd *cobra.Command, args []string) (err error) {
 		if err := inFolder(cmd, r.recognise); err != nil {
 			return err
 		}
+		if r.accountsOnly {
+			return r.runAccountsOnly(cmd, program)
+		}
 		cmd.SetContext(r.server.WithLogin(cmd.Context()))
 		if err := r.start(cmd, program); err != nil {
 			return err
+		}
+		if err := r.serveAccounts(cmd); err != nil && r.pagesURL != "" {
+			return fmt.Errorf("the nodes run, but the accounts service does not: %w", err)
+		} else if err != nil {
+			fmt.Fprintf(cmd.ErrOrStderr(), "The accounts service is not set up: %v\n", err)
 		}
 		invited, failure := r.invite(cmd)
 		if cmd.Context().Err() != nil {
@@ -113,6 +131,9 @@ func (r *setupRun) run(cmd *cobra.Command, args []string) (err error) {
 			return err
 		}
 		r.checkRelays(cmd)
+		if err := r.reportPages(cmd, invited); err != nil {
+			return err
+		}
 		if err := r.warnOfFaults(cmd); err != nil || failure == nil {
 			return err
 		} else if !r.upgrade {
@@ -157,7 +178,7 @@ type readWriter struct {
 
 // programToInstall returns nil if the server keeps the one that it has.
 func (r *setupRun) programToInstall() (program []byte, err error) {
-	if r.server.HasProgram() && r.server.HasNodes() && !r.upgrade {
+	if r.server.HasProgram() && (r.server.HasNodes() || r.server.HasAccounts()) && !r.upgrade {
 		return nil, nil
 	}
 	if r.program == "" {
@@ -224,6 +245,9 @@ func (r *setupRun) kitDir() string { return filepath.Join(r.net, "servers") }
 // recognise finds the nodes that the server has already, and takes their address for its own.
 func (r *setupRun) recognise(cmd *cobra.Command, a *authority.Authority) error {
 	if err := r.server.Recover(a, r.kitDir()); err != nil {
+		return err
+	}
+	if err := r.server.CheckAccounts(a); err != nil || r.accountsOnly {
 		return err
 	}
 	r.server.KeepChoice(a)

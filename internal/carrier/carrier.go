@@ -57,6 +57,8 @@ type Target struct {
 	// Pin is the relay's public key, as PinOf gives it. With the zero Pin the
 	// certificate is checked against ServerName in the ordinary way.
 	Pin Pin
+	// AnyCertificate skips that check, for a file that is sealed and whose name is no secret.
+	AnyCertificate bool
 	// ServerName goes in the hello and in the request. It is never looked up.
 	ServerName string
 	// CDNHost, if set, makes a tls carrier of ordinary requests for that host, in place of a WebSocket.

@@ -33,6 +33,8 @@ type Config struct {
 
 	// CertFile and KeyFile are PEM files, which are read again when they change.
 	CertFile, KeyFile string
+	// Certificate, if not nil, is shown in place of a made-up one.
+	Certificate *tls.Certificate
 
 	// ACME gets and renews a certificate for Name by the TLS-ALPN challenge,
 	// and accepts the authority's terms. It needs StateDir.

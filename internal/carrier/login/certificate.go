@@ -21,6 +21,9 @@ func Verifier(t carrier.Target, roots *x509.CertPool) func([][]byte, [][]*x509.C
 }
 
 func verifyChain(chain [][]byte, t carrier.Target, roots *x509.CertPool) error {
+	if t.AnyCertificate {
+		return nil
+	}
 	if len(chain) == 0 {
 		return errors.New("it sent none")
 	}

@@ -13,6 +13,16 @@ import (
 // maxHead bounds what a server that nobody trusts may send before a file.
 const maxHead = 16 << 10
 
+// A StatusError is an answer other than the file.
+type StatusError int
+
+func (e StatusError) Error() string {
+	if e >= http.StatusMultipleChoices && e < http.StatusBadRequest {
+		return fmt.Sprintf("the server answered with status %d, and a client follows no redirect", int(e))
+	}
+	return fmt.Sprintf("the server answered with status %d", int(e))
+}
+
 // Get fetches at most limit bytes from an ordinary web server at t.Addr, with a
 // carrier's hello. It makes one new flow, looks up no name and follows no redirect.
 func Get(ctx context.Context, t carrier.Target, o carrier.Options, url string, limit int64) ([]byte, error) {
@@ -28,21 +38,23 @@ func Get(ctx context.Context, t carrier.Target, o carrier.Options, url string, l
 	}
 	defer socket.Close()
 	defer context.AfterFunc(ctx, func() { socket.Close() })()
-	secure, err := handshake(socket, t, o)
-	if err != nil {
+	var conn io.ReadWriter = socket
+	if request.URL.Scheme != "http" {
+		if conn, err = handshake(socket, t, o); err != nil {
+			return nil, err
+		}
+	}
+	if err := request.Write(conn); err != nil {
 		return nil, err
 	}
-	if err := request.Write(secure); err != nil {
-		return nil, err
-	}
-	response, err := http.ReadResponse(bufio.NewReader(io.LimitReader(secure, maxHead+limit)), request)
+	response, err := http.ReadResponse(bufio.NewReader(io.LimitReader(conn, maxHead+limit)), request)
 	if err != nil {
 		return nil, err
 	}
 	defer response.Body.Close()
 	defer socket.Close() // first, or closing the body would wait for the rest of it
 	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("the server answered with status %d", response.StatusCode)
+		return nil, StatusError(response.StatusCode)
 	}
 	return io.ReadAll(io.LimitReader(response.Body, limit))
 }

@@ -81,7 +81,7 @@ func (f *ruleFlags) checkStray(args []string) error {
 		return nil
 	}
 	for _, i := range []int{0, len(args) - 1} {
-		if _, err := fleet.ParseInvite(strings.Join(slices.Delete(slices.Clone(args), i, i+1), " ")); err == nil {
+		if _, err := fleet.ParsePasted(strings.Join(slices.Delete(slices.Clone(args), i, i+1), " ")); err == nil {
 			return fmt.Errorf("%q is no part of the invite; a flag takes one value, so repeat the flag for each", args[i])
 		}
 	}

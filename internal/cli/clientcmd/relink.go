@@ -17,7 +17,8 @@ func relinkCommand() *cobra.Command {
 		Long: `Give the running client a new link to the same network, such as one that names
 relays that are not blocked. Open streams go on, and the link is remembered.
 
-The link comes from LINK ("-" for standard input), from --invite-file or from
+An account's short address will do too, and the client then fetches the link.
+Either comes from LINK ("-" for standard input), from --invite-file or from
 ` + daemon.InviteVariable + `.`,
 		Example: "  larchway relink larchway://...\n  larchway relink --invite-file invite --state DIR",
 		RunE: func(cmd *cobra.Command, args []string) error {

@@ -107,6 +107,9 @@ func (a *Registrar) store(users []User) error {
 				users[i].AsOf = users[i].issued
 			}
 			rows[i] = a.row(users[i])
+			if a.needsToken(users[i]) {
+				rows[i].Cells = rows[i].Cells.Merge(entry.NewCells(a.tokenCell(users[i])))
+			}
 		})
 		tx.SetNote(issuedNote, binary.AppendUvarint(nil, last+uint64(len(users))))
 		a.write(tx, entry.Accounts, rows)
@@ -203,13 +206,13 @@ func (a *Registrar) invite(roster *fleet.Roster, account fleet.Account) *fleet.I
 		Authority: a.PublicKey(), Key: a.AccountKey(account), Account: account,
 		Relays: make([]fleet.Relay, len(relays)),
 	}
-	if account.Link == (fleet.Link{}) {
-		inv.Token = a.signer.SignToken(account)
-	} else {
+	if account.Link != (fleet.Link{}) {
 		inv.Token = inv.Key.LoggedToken(account)
+	} else if a.signer != nil { // or else InviteTo finds it in the log
+		inv.Token = a.signer.SignToken(account)
 	}
-	if len(a.mirrors) > 0 {
-		inv.Mirrors, inv.MirrorKey = a.mirrors[max(0, len(a.mirrors)-fleet.MaxMirrors):], fleet.MirrorKeyOf(a.mirrorKey(), account)
+	if inv.Mirrors = a.MirrorsOf(account); len(inv.Mirrors) > 0 {
+		inv.MirrorKey = a.MirrorKey(account)
 	}
 	for i, r := range relays {
 		inv.Relays[i] = *r.Relay

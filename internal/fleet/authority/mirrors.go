@@ -27,6 +27,7 @@ func (a *Registrar) mirrorRow(url string, m *fleet.Mirror, stamp uint64) entry.R
 // trace of a removal, so any mirror from before then counts as removed.
 const listedAt entry.Field = 0
 
+// loadMirrors also loads the settings of the pages, which are one more mirror.
 func (a *Registrar) loadMirrors(tx *logdb.Tx) error {
 	var cells []entry.Cell
 	listed, _ := tx.Row(entry.Mirrors, 0).Get(listedAt)
@@ -42,7 +43,7 @@ func (a *Registrar) loadMirrors(tx *logdb.Tx) error {
 			return fmt.Errorf("a mirror in the log: %w", err)
 		}
 	}
-	return nil
+	return a.loadPages(tx)
 }
 
 // Mirrors returns those that have been added, oldest first. They must not be changed.

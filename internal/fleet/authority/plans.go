@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/entry"
 )
 
 // Enrol is AddUser for a caller that has found the name to be free, in the same transaction, and makes the invite later.
@@ -21,12 +22,19 @@ func (a *Registrar) Enrol(name string, terms fleet.Account) (User, error) {
 }
 
 // InviteTo returns an invite even to an account that has run out. It is nil if none could
-// ever work, or if only the root key can make the account's token and a has a delegated one.
+// ever work, or if only the root key can make the account's token, the log lacks it, and a has a delegated key.
 func (a *Registrar) InviteTo(u User) *fleet.Invite {
-	if u.Revoked || a.signer == nil && u.Link == (fleet.Link{}) || a.CheckServed(u) != nil {
+	if u.Revoked || a.CheckServed(u) != nil {
 		return nil
 	}
-	return a.invite(a.rosterOf(), u.Account)
+	invite := a.invite(a.rosterOf(), u.Account)
+	if invite.Token == nil {
+		invite.Token = a.Attachment(u, entry.Token)
+	}
+	if invite.Token == nil {
+		return nil
+	}
+	return invite
 }
 
 // CheckServed fails if no invite to an account could get it online.

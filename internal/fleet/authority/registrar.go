@@ -29,6 +29,7 @@ type Registrar struct {
 
 	rosterOf func() *fleet.Roster
 	mirrors  []fleet.Mirror
+	pages    Pages
 
 	untold    uint64 // as untoldNote has it, or zero
 	hasSigned bool
@@ -85,7 +86,7 @@ func (a *Registrar) Within(tx *logdb.Tx, roster *fleet.Roster) (*Registrar, erro
 			return nil, fmt.Errorf("the mirrors in the log: %w", err)
 		}
 	}
-	return &in, nil
+	return &in, in.loadPages(tx)
 }
 
 // sharedMirrors, in the row of Keys with the number 0, lists the mirrors where a delegated key can read them.

@@ -43,6 +43,8 @@ const (
 	LiftedHold = FirstSealed + 34
 	// ReplacedLimit is likewise the quota in Details that a command has replaced.
 	ReplacedLimit = FirstSealed + 35
+	// Token is one that the root key has signed, so that a delegated key can give out the account's link.
+	Token = FirstSealed + 36
 )
 
 // TermFields are those that a token has too.

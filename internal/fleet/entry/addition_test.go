@@ -36,13 +36,20 @@ func TestAnAdditionGivesNoLimitToAnAccountWhoseLimitWasLifted(t *testing.T) {
 }
 
 func TestARowDoesNotGrowWithItsAdditions(t *testing.T) {
-	for every, most := range map[int64]int{31 * day: 400, day / 24: 1000} {
+	for every, most := range map[int64]int{31 * day: 330, day / 24: 870} {
 		first := NewCells(expiryCell(0, 3e9))
 		row, late := first, extended(first, Commands, 1, 7)
+		const fullTrail, longerNumbers = 100, 40 // by then the trail has all its steps, and only their varints can grow
+		settled := 0
 		for i := range int64(500) {
 			before := row
 			if row = extended(row, Service, (i+1)*every, 1); !row.Covers(before) || before.Covers(row) {
 				t.Fatalf("addition %d does not outdate the row before it", i)
+			}
+			if i <= fullTrail && every > day {
+				settled = len(row)
+			} else if settled > 0 && len(row) > settled+longerNumbers {
+				t.Fatalf("after addition %d the row has %d bytes, and it had %d when its trail was full", i, len(row), settled)
 			}
 			if sum, _ := row.Get(Expires); number(sum.Value) != uint64(3e9+i+1) {
 				t.Fatalf("after addition %d, an exit of the fourth release reads %d", i, number(sum.Value))

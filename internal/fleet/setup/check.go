@@ -23,7 +23,7 @@ var ErrUnchecked = errors.New("this computer goes through a proxy, and so does n
 // CheckLogins opens a carrier of each kind to a relay, as a client on this computer would.
 // Unlike a call to its port, that shows who answers there.
 func (s *Server) CheckLogins(ctx context.Context, relay *fleet.Relay) error {
-	if s.proxied() {
+	if s.IsProxied() {
 		return ErrUnchecked
 	}
 	var errs [carrier.NumKinds]error
@@ -65,14 +65,14 @@ func (unheard) Ended(error)                {}
 
 // Redirect returns where a relay that hides from scans answers plain HTTP, if it does.
 func (n Node) Redirect() (netip.AddrPort, bool) {
-	const httpPort, httpsPort = 80, 443
+	const httpPort = 80
 	hidden := n.Settings.HideFromScans && !n.Settings.BehindProxy
 	return netip.AddrPortFrom(n.Addr.Addr(), httpPort), hidden && n.Addr.Port() == httpsPort
 }
 
 // CheckPorts calls TCP ports of the server from this computer, unless ssh or the operator's commands go through a proxy.
 func (s *Server) CheckPorts(ctx context.Context, ports []netip.AddrPort) error {
-	if s.proxied() {
+	if s.IsProxied() {
 		return nil
 	}
 	results := make(chan error)

@@ -68,5 +68,5 @@ func hasNodeAt(a *authority.Authority, ip netip.Addr) bool {
 // answersAt reports whether this computer reaches ssh's port at an address. An interface can keep one that the provider no longer routes.
 func (s *Server) answersAt(ctx context.Context, ip netip.Addr) bool {
 	port, err := strconv.ParseUint(s.facts.at("connection", 3), 10, 16)
-	return err == nil && !s.proxied() && s.CheckPorts(ctx, []netip.AddrPort{netip.AddrPortFrom(ip, uint16(port))}) == nil
+	return err == nil && !s.IsProxied() && s.CheckPorts(ctx, []netip.AddrPort{netip.AddrPortFrom(ip, uint16(port))}) == nil
 }

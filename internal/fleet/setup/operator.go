@@ -24,7 +24,7 @@ const (
 // It calls the server's relay, and asks the server where that came from. If it reports true, the nodes must be signed again.
 func (s *Server) FindOperator(ctx context.Context, nodes []Node) (found bool, err error) {
 	i := slices.IndexFunc(nodes, func(n Node) bool { return n.Role == fleet.RoleRelay })
-	if i < 0 || s.proxied() || isPublic(s.operator) && s.operator.Is4() == s.Addr.Is4() {
+	if i < 0 || s.IsProxied() || isPublic(s.operator) && s.operator.Is4() == s.Addr.Is4() {
 		return false, nil
 	}
 	relay := nodes[i].Addr

@@ -29,6 +29,7 @@ ss -Hlntup | while read -r _ _ _ _ addr rest; do case $rest in *'"larchway"'*) e
 for file in /etc/larchway/*.toml; do [ ! -e "$file" ] || echo node "$(basename "$file" .toml)"; done
 for file in /usr/lib/systemd/system/larchway-*; do echo unit "${file##*/}"; done
 for file in /etc/larchway/kit-*; do [ ! -e "$file" ] || echo network "${file##*-}"; done
+[ ! -e /etc/larchway/accounts.env ] || sed -n -e 's/^#.* for network /accounts /p' -e 's/^API_FLAGS=.*--listen[ =]\([^ "]*\).*/accounts-api \1/p' /etc/larchway/accounts.env
 `
 
 // facts holds the values that followed each first word in a text.
@@ -144,4 +145,5 @@ func (s *Server) FromOutside(ctx context.Context) context.Context {
 	return directory.WithDialer(ctx, s.ExitAddr, nil)
 }
 
-func (s *Server) proxied() bool { return s.indirect || os.Getenv(directory.ProxyVariable) != "" }
+// IsProxied reports whether this computer must not be seen to call the server.
+func (s *Server) IsProxied() bool { return s.indirect || os.Getenv(directory.ProxyVariable) != "" }

@@ -36,14 +36,14 @@ type Keeper struct {
 	changes int
 }
 
-// StartClient takes up the trial of a link where the last run left it.
-func StartClient(config client.Config) (*Keeper, error) {
+// StartClient takes up the trial of a link where the last run left it. It needs ctx only to fetch a short address.
+func StartClient(ctx context.Context, config client.Config) (*Keeper, error) {
 	path, links := filepath.Join(config.StateDir, formerFile), []string{config.Invite}
 	if remembered, _ := ReadInvite(filepath.Join(config.StateDir, InviteFile)); remembered == config.Invite {
 		links = append(formerLinks(path), config.Invite)
 	}
 	config.Invite = links[0]
-	c, err := client.New(config)
+	c, err := client.NewContext(ctx, config)
 	if err != nil {
 		return nil, err
 	}
@@ -112,15 +112,19 @@ func StoreInvite(dir, link string) error {
 	return ReplaceInvite(dir, invite.String())
 }
 
-// Try is Change, but does not wait for the exits' verdict.
+// Try is Change for a link, and does not wait for the exits' verdict.
 func (k *Keeper) Try(link string) (refusal, unstored error) {
 	ended, cancel := context.WithCancel(context.Background())
 	cancel()
 	return k.Change(ended, link)
 }
 
-// Change gives the client a link. It says why the client keeps its old one, or why the folder does.
-func (k *Keeper) Change(ctx context.Context, link string) (refusal, unstored error) {
+// Change gives the client a link or a short address. It says why the client keeps its old link, or why the folder does.
+func (k *Keeper) Change(ctx context.Context, text string) (refusal, unstored error) {
+	link, err := k.Client.FetchInvite(ctx, text)
+	if err != nil {
+		return err, nil
+	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	former := k.Client.Invite()
@@ -149,9 +153,9 @@ func ReadInvite(path string) (string, error) {
 	return ParseInvite(path, string(saved))
 }
 
-// ParseInvite returns the link in text, in its usual spelling. An error names the source.
+// ParseInvite returns the link or the short address in text, in its usual spelling. An error names the source.
 func ParseInvite(source, text string) (string, error) {
-	invite, err := fleet.ParseInvite(text)
+	invite, err := fleet.ParsePasted(text)
 	if err != nil {
 		return "", fmt.Errorf("reading %s: %w", source, err)
 	}

@@ -18,6 +18,8 @@ import (
 const (
 	invitePath = "/invite"
 	maxInvite  = 64 << 10
+	// fetchWait lets a client that has spent its dials wait for one, and fetch a short address.
+	fetchWait = 2 * time.Minute
 )
 
 // takeInvites puts before page a way to give the client a new link. It asks for
@@ -45,13 +47,17 @@ func takeInvites(k *core.Keeper, page http.Handler, key front.Password) http.Han
 	})
 }
 
-// SendInvite gives the client the link in text.
+// SendInvite gives the client the link or the short address in text.
 func (a Address) SendInvite(ctx context.Context, text string) error {
-	invite, err := fleet.ParseInvite(text)
+	invite, err := fleet.ParsePasted(text)
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	wait := 10 * time.Second
+	if invite.Address != nil {
+		wait += fetchWait
+	}
+	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	if err := a.verify(ctx); err != nil {
 		return err

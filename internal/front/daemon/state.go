@@ -100,7 +100,9 @@ func chooseInvite(config Config) (string, error) {
 	given, err := core.ParseInvite("the invite", config.Invite)
 	last, _ := os.ReadFile(filepath.Join(config.StateDir, standingFile)) // without it, the given link is new
 	if err == nil && config.Standing && remembered != "" && remembered != given && string(last) == fingerprint(given) {
-		config.Log.Printf("using the link that relink gave, since the one given has not changed; to go back, relink again or remove %s", path)
+		if !isAddress(given) {
+			config.Log.Printf("using the link that relink gave, since the one given has not changed; to go back, relink again or remove %s", path)
+		}
 		return remembered, nil
 	}
 	return given, err

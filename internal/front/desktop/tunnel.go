@@ -65,7 +65,7 @@ func (t *tunnel) start() error {
 	if err := home.Add(rules.Direct, homeNetworks); err != nil {
 		return err
 	}
-	keeper, err := core.StartClient(client.Config{Invite: link, StateDir: t.dir, MemoryLimit: daemon.DefaultBuffer << 20})
+	keeper, err := core.StartClient(context.Background(), client.Config{Invite: link, StateDir: t.dir, MemoryLimit: daemon.DefaultBuffer << 20})
 	if err != nil {
 		return err
 	}
@@ -82,10 +82,18 @@ func (t *tunnel) stop() {
 	}
 }
 
+// fetch returns the link that text stands for, which may be a short address.
+func (t *tunnel) fetch(ctx context.Context, text string) (link string, err error) {
+	if r := t.current.Load(); r != nil {
+		return r.Client.FetchInvite(ctx, text)
+	}
+	return client.FetchInvite(ctx, client.Config{Invite: text, StateDir: t.dir})
+}
+
 // setLink gives a running client the link, which keeps its streams. A link to another
 // network needs another client, so then it leaves the tunnel stopped, with the link stored.
 func (t *tunnel) setLink(ctx context.Context, text string) error {
-	link, err := core.ParseInvite("the link", text)
+	link, err := t.fetch(ctx, text)
 	if err != nil {
 		return err
 	}

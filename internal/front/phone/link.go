@@ -3,19 +3,31 @@
 package phone
 
 import (
+	"context"
+
 	"larchway.example/larchway/client/texts"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/front/core"
 )
 
-// takeLink stores a link, and moves a running client over to it.
-func (p *phone) takeLink(text string) {
-	invite, err := fleet.ParseInvite(text)
+// takeLink takes a link or a short address.
+func (p *phone) takeLink(ctx context.Context, text string) {
+	pasted, err := fleet.ParsePasted(text)
 	if err != nil {
 		p.notice = func(l *texts.Language) string { return l.LinkError(err) }
 		return
 	}
-	if err := p.storeLink(invite.String()); err != nil {
+	p.stopFetch()
+	if pasted.Address != nil {
+		p.startFetch(ctx, pasted.String())
+	} else {
+		p.useLink(pasted.String())
+	}
+}
+
+// useLink stores a link, and moves a running client over to it.
+func (p *phone) useLink(link string) {
+	if err := p.storeLink(link); err != nil {
 		p.tellFailure(err)
 	} else {
 		p.tell("link_taken")

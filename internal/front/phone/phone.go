@@ -50,6 +50,8 @@ type phone struct {
 	keeper  *core.Keeper // not nil while there are both a link and a device
 	serving *serving     // likewise
 	shown   []byte
+
+	fetching *fetching // nil unless a short address is being fetched
 }
 
 // Run serves one app until that hangs up or ctx ends. After an error the app starts it again.
@@ -67,6 +69,7 @@ func Run(ctx context.Context, config Config) error {
 	p := &phone{Config: config, socket: socket, system: newAndroid(config.StateDir), news: make(core.News, 1)}
 	p.load()
 	defer p.disconnect()
+	defer p.stopFetch()
 	for {
 		state, err := p.show()
 		if err != nil {
@@ -77,6 +80,11 @@ func Run(ctx context.Context, config Config) error {
 			return nil
 		case <-p.news:
 		case <-p.refresh(state):
+		case <-p.fetching.ended():
+			p.finishFetch()
+			if err := p.carry(ctx); err != nil {
+				return err
+			}
 		case <-p.serving.ended():
 			return fmt.Errorf("the device failed: %w", p.serving.err)
 		case r := <-requests:
@@ -86,7 +94,7 @@ func Run(ctx context.Context, config Config) error {
 				return fmt.Errorf("reading the app's request: %w", r.err)
 			}
 			p.shown = nil // the app ends a core that does not answer
-			p.handle(r)
+			p.handle(ctx, r)
 			if err := p.carry(ctx); err != nil {
 				return err
 			}
@@ -105,7 +113,7 @@ func (p *phone) load() {
 	}
 }
 
-func (p *phone) handle(r received) {
+func (p *phone) handle(ctx context.Context, r received) {
 	switch {
 	case r.Facts != nil:
 		if p.system.facts.Load().Visible && !r.Facts.Visible {
@@ -118,7 +126,7 @@ func (p *phone) handle(r received) {
 	case r.Disconnect:
 		p.disconnect()
 	case r.Link != nil:
-		p.takeLink(*r.Link)
+		p.takeLink(ctx, *r.Link)
 	case r.Exclude != nil:
 		apps := slices.Compact(slices.Sorted(slices.Values(*r.Exclude)))
 		if err := statefile.Save(filepath.Join(p.StateDir, appsFile), appsVersion, excludedApps{apps}); err != nil {
@@ -141,6 +149,9 @@ func (p *phone) carry(ctx context.Context) (err error) {
 	if p.link == "" || p.system.device == noDevice || p.serving != nil {
 		return nil
 	}
+	if p.keeper == nil && p.fetching != nil {
+		return nil // the fetch has the state folder, and its end leads here again
+	}
 	shared := core.New(core.Config{Rules: new(rules.Set), Services: openResolver, RollFile: filepath.Join(p.StateDir, rollFile), Log: p.Log})
 	config := client.Config{Invite: p.link, StateDir: p.StateDir, OnEvent: p.news.After(p.OnEvent)}
 	if err := shared.OpenDevice(ctx, p.system, &config); err != nil {
@@ -148,7 +159,7 @@ func (p *phone) carry(ctx context.Context) (err error) {
 	}
 	if p.keeper == nil {
 		p.system.forgetChanges()
-		if p.keeper, err = core.StartClient(config); err != nil {
+		if p.keeper, err = core.StartClient(ctx, config); err != nil {
 			shared.Close()
 			return err
 		}
@@ -182,6 +193,9 @@ func (p *phone) stopClient() {
 func (p *phone) disconnect() {
 	p.stopServing()
 	p.system.setDevice(noDevice)
+	if p.keeper != nil { // whose dials the fetch takes
+		p.stopFetch()
+	}
 	p.stopClient()
 }
 

@@ -87,7 +87,7 @@ func (s *Server) serveChange(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	if change.Link != nil {
-		if _, err := fleet.ParseInvite(*change.Link); err != nil {
+		if _, err := fleet.ParsePasted(*change.Link); err != nil {
 			http.Error(w, languageOf(r).LinkError(err), http.StatusUnprocessableEntity)
 			return
 		}
@@ -95,6 +95,8 @@ func (s *Server) serveChange(w http.ResponseWriter, r *http.Request) {
 	// A change is seen through even if its tab closes.
 	if err := s.app.Change(context.WithoutCancel(r.Context()), change); errors.Is(err, client.ErrInviteRefused) {
 		http.Error(w, languageOf(r).Text("link_refused")+"\n"+err.Error(), http.StatusUnprocessableEntity)
+	} else if fleet.IsAddressError(err) {
+		http.Error(w, languageOf(r).LinkError(err), http.StatusUnprocessableEntity)
 	} else if err != nil {
 		http.Error(w, err.Error(), http.StatusConflict)
 	}

@@ -44,7 +44,7 @@ func (s *server) describeWhole(c *call, r *authority.Registrar, u authority.User
 		s.cells(c.Context(), invite, c.Method != http.MethodGet)
 	}
 	if invite != nil && len(invite.Addresses()) > 0 {
-		out.WithLink(invite)
+		out.WithLink(invite, AddressOf(c.Request, r, u.Account))
 	}
 	return out
 }

@@ -185,10 +185,10 @@ func (u *User) WithUse(sum usage.Sum, atLeast bool) *User {
 	return u
 }
 
-// WithLink adds an invite.
-func (u *User) WithLink(invite *fleet.Invite) *User {
-	u.SubscriptionURL = invite.String()
-	u.Links = []string{u.SubscriptionURL}
+// WithLink adds an invite, and the account's short address. If that is empty, the link stands in for it.
+func (u *User) WithLink(invite *fleet.Invite, address string) *User {
+	u.Links = []string{invite.String()}
+	u.SubscriptionURL = cmp.Or(address, u.Links[0])
 	return u
 }
 

@@ -51,7 +51,7 @@ func TestTheAPIOnTheOperatorsFolder(t *testing.T) {
 		t.Errorf("a key that is used again got %d, and none got %d", reused.Code, keyless.Code)
 	}
 	newLink := func() string {
-		return testkit.Must(r.Try(r.ctx, "leak", "POST", "/api/user/bob/revoke_sub", nil)).SubscriptionURL
+		return testkit.Must(r.Try(r.ctx, "leak", "POST", "/api/user/bob/revoke_sub", nil)).Links[0]
 	}
 	if first := newLink(); first == "" || newLink() != first {
 		t.Error("a repeat was carried out on an account that a command issued")
@@ -66,9 +66,9 @@ func TestTheAPIOnTheOperatorsFolder(t *testing.T) {
 	if got := try("payment", "POST", "/extend", both); got.Code != 422 || *r.ok("GET /api/user/ada", nil).Expire != 4e9+60 {
 		t.Errorf("a renewal under a used key got %d, or added its time", got.Code)
 	}
-	links := map[string]bool{ada.SubscriptionURL: true}
+	links := map[string]bool{ada.Links[0]: true}
 	for _, key := range []string{"", "", "another leak"} {
-		link := try(key, "POST", "/revoke_sub", nil).SubscriptionURL
+		link := try(key, "POST", "/revoke_sub", nil).Links[0]
 		if link == "" || links[link] {
 			t.Errorf("a request with the key %q did not replace the link", key)
 		}
@@ -105,7 +105,7 @@ func TestAKeyEndsAndItsCustomersStay(t *testing.T) {
 			}
 			r := newRig(t)
 			r.serve(r.newKey("old", life))
-			link := r.ok("POST /api/user", shop.Fields{"username": "ada"}).SubscriptionURL
+			link := r.ok("POST /api/user", shop.Fields{"username": "ada"}).Links[0]
 			if how == "revoked" {
 				r.operate("accounts key revoke --name old")
 			}
@@ -124,7 +124,7 @@ func TestAKeyEndsAndItsCustomersStay(t *testing.T) {
 			r.URLs = nil
 			r.serve(r.newKey("new", "90d"))
 			r.expect(404, "GET /api/user/late", nil)
-			if again := r.ok("PUT /api/user/ada", shop.Fields{"devices": 3}).SubscriptionURL; again != link {
+			if again := r.ok("PUT /api/user/ada", shop.Fields{"devices": 3}).Links[0]; again != link {
 				t.Error("the next key gives another link")
 			}
 		})

@@ -45,7 +45,7 @@ func (r *rig) underLoad(faults ...func()) {
 
 // unnoticed connects a customer. What it returns fails the test unless that is still in its first session.
 func (r *rig) unnoticed() (check func()) {
-	phone := r.connect(r.ok("POST /api/user", shop.Fields{"username": "ada", "data_limit": 1e9}).SubscriptionURL).works()
+	phone := r.connect(r.ok("POST /api/user", shop.Fields{"username": "ada", "data_limit": 1e9}).Links[0]).works()
 	return func() {
 		if events := testkit.Must(phone.Events(report.SessionStarted, report.SessionRefused, report.SessionLost)); len(events) != 1 || phone.fetch() != nil {
 			r.Errorf("a customer noticed: %+v", events)

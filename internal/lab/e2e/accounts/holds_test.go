@@ -40,7 +40,7 @@ func TestAHoldEndsAtItsFirstUseAfterASeizure(t *testing.T) {
 	for _, other := range r.bed.Exits[1:] {
 		r.operate("node drain --name", other.Name)
 	}
-	link := r.ok("POST /api/user", shop.Fields{"username": "ada"}).SubscriptionURL
+	link := r.ok("POST /api/user", shop.Fields{"username": "ada"}).Links[0]
 	phone := r.connect(link).works()
 	used := func() uint64 {
 		r.operate("user usage") // which has the exits hand over their last counts
@@ -71,7 +71,7 @@ func TestASeizureForgivesNoUseAfterTheServicesReset(t *testing.T) {
 	testkit.Long(t)
 	r := newRig(t)
 	r.serve(r.newKey("shop", "90d"))
-	link, seized := r.ok("POST /api/user", shop.Fields{"username": "ada"}).SubscriptionURL, r.bed.Exits[0]
+	link, seized := r.ok("POST /api/user", shop.Fields{"username": "ada"}).Links[0], r.bed.Exits[0]
 	useAt := func(only string, fetches int) {
 		r.operate("node drain --cancel --name", only)
 		for _, e := range r.bed.Exits {

@@ -45,7 +45,7 @@ func TestListsObeyEveryParameter(t *testing.T) {
 	r.ok("POST /api/user", shop.Fields{"username": "cy", "expire": fmt.Sprint(now - 60), "data_limit": 5})
 	r.ok("POST /api/user", shop.Fields{"username": "ada", "expire": now - 40*86400, "data_limit": 5})
 	r.Token = south
-	link := r.ok("POST /api/user", shop.Fields{"username": "Bob"}).SubscriptionURL
+	link := r.ok("POST /api/user", shop.Fields{"username": "Bob"}).Links[0]
 	r.Token = bot
 	r.expect(422, "POST /api/user", shop.Fields{"username": "eve", "auto_delete_in_days": 3})
 	r.expect(422, "GET /api/users?search=50%", nil)

@@ -27,7 +27,7 @@ func TestAPlanHoldsAtTheClient(t *testing.T) {
 	r := newRig(t)
 	r.serve(r.newKey("shop", "90d"))
 	ada := r.ok("POST /api/user", shop.Fields{"username": "ada", "data_limit": 1e6, "expire": time.Now().Add(72 * time.Hour).Unix()})
-	phone := r.connect(ada.SubscriptionURL).works()
+	phone := r.connect(ada.Links[0]).works()
 	phone.shows("of 1.0 MB")
 	phone.shows("3.0, until")
 
@@ -47,7 +47,7 @@ func TestAPlanHoldsAtTheClient(t *testing.T) {
 	r.operate("user resume --name ada")
 	phone.works()
 
-	fresh := r.ok("POST /api/user/ada/revoke_sub", nil).SubscriptionURL
+	fresh := r.ok("POST /api/user/ada/revoke_sub", nil).Links[0]
 	phone.refusedAs("has been replaced")
 	testkit.Must(phone.Host.Output(r.ctx, phone.Binary, "relink", "--state", phone.StateDir, fresh))
 	phone.works()
@@ -61,7 +61,7 @@ func TestTheCommandsSellPlansToo(t *testing.T) {
 		return u
 	}
 	ada := user("add --quota 5GB --quota-period total --expires 10d --devices 2")
-	leaked := r.connect(ada.SubscriptionURL).works()
+	leaked := r.connect(ada.Links[0]).works()
 	if u := user("set --extend 30d"); *u.Expire != *ada.Expire+30*86400 || u.Strategy != "no_reset" || *u.Devices != 2 {
 		t.Errorf("after an extension: %+v", u)
 	}
@@ -72,7 +72,7 @@ func TestTheCommandsSellPlansToo(t *testing.T) {
 	if u := user("usage"); *u.UsedTraffic != 0 || *u.LifetimeUsedTraffic == 0 || u.ID != ada.ID {
 		t.Errorf("after a reset: %+v", u)
 	}
-	phone := r.connect(fresh.SubscriptionURL).works()
+	phone := r.connect(fresh.Links[0]).works()
 	phone.shows("of 5.0 GB")
 	if u := user("suspend"); u.Status != "disabled" || !strings.Contains(r.operate("user list"), "suspended") {
 		t.Errorf("after a suspension: %+v", u)
@@ -155,7 +155,7 @@ func TestEveryResetWithNoKeyIsCarriedOut(t *testing.T) {
 	testkit.Slow(t)
 	r := newRig(t)
 	r.serve(r.newKey("shop", "90d"))
-	phone := r.connect(r.ok("POST /api/user", shop.Fields{"username": "ada", "data_limit": 1e9}).SubscriptionURL)
+	phone := r.connect(r.ok("POST /api/user", shop.Fields{"username": "ada", "data_limit": 1e9}).Links[0])
 	reset := func() (reply shop.Reply) {
 		r.await("an answer", func() bool {
 			reply, _ = r.Try(r.ctx, "", "POST", "/api/user/ada/reset", nil)
@@ -188,7 +188,7 @@ func TestAnAccountOnHoldRunsFromItsFirstUse(t *testing.T) {
 	sell("unused", "2100-01-01T00:00:00")
 	sell("late", 1)
 	service.restartAfter(func() {
-		r.connect(ada.SubscriptionURL).works()
+		r.connect(ada.Links[0]).works()
 		r.operate("user usage")
 		testkit.Check(t, os.Remove(filepath.Join(filepath.Dir(key), "accounts.db")))
 	})()

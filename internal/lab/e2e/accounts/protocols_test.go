@@ -38,7 +38,7 @@ func TestProxiesAndInboundsAreKeptAndNoneThatWouldShutSomebodyOutIsTaken(t *test
 		{"proxies": ada.Proxies, "inbounds": ada.Inbounds},
 		fieldsOf(t, `{"proxies": {"vless": {"flow": "xtls-rprx-vision"}, "trojan": {}}}`),
 	} {
-		if link := r.ok("PUT /api/user/ada", same).SubscriptionURL; link != ada.SubscriptionURL || choice("ada") != sold {
+		if link := r.ok("PUT /api/user/ada", same).Links[0]; link != ada.Links[0] || choice("ada") != sold {
 			t.Errorf("%v has changed the link, or left %s", same, choice("ada"))
 		}
 	}
