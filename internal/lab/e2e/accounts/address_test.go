@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/netip"
 	"os"
 	"path"
 	"path/filepath"
@@ -21,7 +22,6 @@ import (
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/lab/shop"
-	"larchway.example/larchway/internal/lab/testbed"
 	"larchway.example/larchway/internal/lab/testbed/bedtest"
 )
 
@@ -29,14 +29,14 @@ import (
 type host struct {
 	*rig
 	public, direct string
-	site           *testbed.Site
+	addr           netip.AddrPort
 }
 
 // withPages starts the service on a delegated key, with a cover site of one page.
 func (r *rig) withPages() host {
 	site, folder := testkit.Must(r.bed.AddSite()), r.TempDir()
 	testkit.Check(r, os.WriteFile(filepath.Join(folder, "index.html"), []byte("A blog"), 0o600))
-	h := host{r, fmt.Sprintf("https://%v/", site.Public), fmt.Sprintf("https://%v/", site.Listen), site}
+	h := host{r, fmt.Sprintf("https://%v/", site.Public), fmt.Sprintf("https://%v/", site.Listen), site.Public}
 	r.operate("pages set --url", h.public, "--support", "@helpdesk", "--renew", "https://shop.example/renew?a=1&b=2",
 		"--download", "<b>Android</b>=https://files.example/larchway.apk")
 	r.serve(r.newKey("shop", "1d"), "--pages-listen", site.Listen.String(), "--pages-site-dir", folder)
@@ -192,7 +192,7 @@ func TestADelegatedKeyServesTheAccountsThatCommandsIssue(t *testing.T) {
 func TestAClientRestartsOnItsAddressWhileThatIsBlocked(t *testing.T) {
 	h := newRig(t).withPages()
 	phone := h.connect(h.ok("POST /api/user", shop.Fields{"username": "ada"}).SubscriptionURL).works()
-	testkit.Must(h.bed.Box.Fault("burn relay=" + h.site.Public.String()))
+	testkit.Must(h.bed.Box.Fault("burn relay=" + h.addr.String()))
 	phone.Kill()
 	testkit.Check(t, phone.Start())
 	phone.works()
