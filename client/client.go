@@ -48,7 +48,7 @@ const (
 
 // Config is what a Client needs. Only Invite is required.
 type Config struct {
-	// Invite is a larchway:// link, as a person would paste it.
+	// Invite is a larchway:// link or an account's short address, as a person would paste it.
 	Invite string
 	// StateDir is where the Client keeps its count of dials and what it learns
 	// about relays. It is created if need be, and no two Clients can share it.
@@ -124,9 +124,13 @@ type Client struct {
 }
 
 // New returns a Client that has begun to connect. It does not wait: streams
-// that are dialled meanwhile do.
-func New(config Config) (*Client, error) {
-	invite, err := fleet.ParseInvite(config.Invite)
+// that are dialled meanwhile do. But a short address that is new to the StateDir is
+// fetched first, which takes a few seconds, or a minute if the dials are spent.
+func New(config Config) (*Client, error) { return NewContext(context.Background(), config) }
+
+// NewContext is New, and ctx bounds the fetch of a short address. It has no effect on the Client.
+func NewContext(ctx context.Context, config Config) (*Client, error) {
+	invite, err := startingInvite(ctx, config)
 	if err != nil {
 		return nil, err
 	}
@@ -153,6 +157,9 @@ func New(config Config) (*Client, error) {
 	}
 	c.connPlaces = newPlaces("connections", c.StreamLimit())
 	c.flowPlaces = newPlaces("UDP sockets", MaxPacketConns)
+	if pasted, _ := fleet.ParsePasted(config.Invite); pasted.Address != nil { // it has been read before
+		c.invites[pasted.String()] = true
+	}
 	start := pilot.Config{SaveData: config.SaveData, Standby: config.Uplinks != UplinksPreferred, Both: config.Uplinks == UplinksBoth, Invite: invite, Pool: c.pool}
 	rand.Read(start.Seed[:])
 	if config.StateDir != "" {

@@ -116,8 +116,8 @@ func Run(ctx context.Context, config Config) (err error) {
 		}
 		defer func() { err = errors.Join(err, whole.close()) }()
 	}
-	keeper, err := core.StartClient(clientConfig)
-	if err != nil {
+	keeper, err := startClient(ctx, clientConfig, config.Log)
+	if keeper == nil {
 		return err
 	}
 	c := keeper.Client
@@ -128,7 +128,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	shared.Attach(c)
 	network := shared.Network()
 	address := Address{Proxy: reachable(listeners[0]), Password: config.Password, Key: front.Password(rand.Text()), Secret: rand.Text()}
-	withdraw := announce(config, invite, address)
+	withdraw := announce(config, c.Invite(), address)
 	defer withdraw()
 	go keeper.FinishTrial()
 	defer context.AfterFunc(ctx, withdraw)() // the port is free for others before the folder is
