@@ -101,7 +101,7 @@ func (r *setupRun) serveAccounts(cmd *cobra.Command) error {
 		return nil
 	}
 	canServe := r.server.CanServePages()
-	err := changeAndPublish(cmd, askNothing, func(_ *cobra.Command, a *authority.Authority) (err error) {
+	err := publishIfSigned(cmd, func(a *authority.Authority) (err error) {
 		moves := r.needsPages(a)
 		if !moves && !r.server.HasAccounts() {
 			return nil
@@ -133,11 +133,24 @@ func (r *setupRun) serveAccounts(cmd *cobra.Command) error {
 	for _, name := range replaced {
 		warnOf(cmd, r.call(cmd, keyRevokeCommand(), "--name", name))
 	}
-	return changeAndPublish(cmd, askNothing, func(_ *cobra.Command, a *authority.Authority) error {
+	return publishIfSigned(cmd, func(a *authority.Authority) error {
 		p := a.Pages()
 		setIf(moves, &p.Host, plan.Host)
 		return a.SetPages(p)
 	})
+}
+
+// publishIfSigned is for a folder that has just caught up.
+func publishIfSigned(cmd *cobra.Command, work func(*authority.Authority) error) error {
+	signed := false
+	err := inFolder(cmd, func(_ *cobra.Command, a *authority.Authority) error {
+		defer func() { signed = a.HasSigned() }()
+		return work(a)
+	})
+	if signed {
+		return errors.Join(err, publish(cmd))
+	}
+	return err
 }
 
 // formerHost returns the pages' host if that is this server, which has lost its files. The addresses then stay as they are.

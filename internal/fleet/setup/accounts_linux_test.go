@@ -84,7 +84,7 @@ func TestWithASecondHostUsersOutliveTheOnlyServer(t *testing.T) {
 	w.connect(w.operate("pages", "address", "--name", "first"))
 	w.fetch()
 
-	testkit.Check(t, w.desk.IP("link set to1 down\n"))
+	w.must("nft", `table ip gone { chain out { type filter hook postrouting priority 0; oifname "to1" drop; }; }`)
 	for _, name := range []string{"r1", "e1", "e2"} {
 		w.operate("node", "retire", "--offline", "--name", name)
 	}

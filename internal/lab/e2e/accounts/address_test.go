@@ -37,7 +37,8 @@ func (r *rig) withPages() host {
 	site, folder := testkit.Must(r.bed.AddSite()), r.TempDir()
 	testkit.Check(r, os.WriteFile(filepath.Join(folder, "index.html"), []byte("A blog"), 0o600))
 	h := host{r, fmt.Sprintf("https://%v/", site.Public), fmt.Sprintf("https://%v/", site.Listen), site.Public}
-	r.operate("pages set --url", h.public, "--support", "@helpdesk", "--renew", "https://shop.example/renew?a=1&b=2",
+	// With --offline the command makes no call of its own, which the middlebox would count against the first client.
+	r.operate("pages set --offline --url", h.public, "--support", "@helpdesk", "--renew", "https://shop.example/renew?a=1&b=2",
 		"--download", "<b>Android</b>=https://files.example/larchway.apk")
 	r.serve(r.newKey("shop", "1d"), "--pages-listen", site.Listen.String(), "--pages-site-dir", folder)
 	r.ok("GET /api/system", nil)
