@@ -53,6 +53,16 @@ what lets an operator move. So a new client looks the name up, one question at a
 
 ## What was measured
 
-MEASURED
+All are single runs on one machine, on a clean link.
+
+| Case | Back after the new relay or service had started |
+|---|---|
+| The only relay is blocked for 20 s and then replaced. A client that began with the address | 38 s |
+| The same, a client that began with a link, and had just asked its mirror in vain | 63 s |
+| The only server is gone with its exits. `setup` makes another, and gives the service on a second host a new key | 78 s |
+
+The wait is the pilot's: a cut-off client asked its mirror 74 s after the time before. An address at `setup`'s default host has 66 characters with the test's IP address.
+
+The first of these tests counted seven flows in a minute. One was the operator's own check of the address, which came from the first client's loopback address.
 
 Not run: a real CDN, Let's Encrypt, real systemd, a real phone or Windows, and a service with many accounts.

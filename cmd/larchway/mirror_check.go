@@ -48,7 +48,7 @@ func mirrorProbes(a *authority.Authority) (probes []mirrorProbe, err error) {
 		records = append(records, n.Record)
 	}
 	probe.AsOf = fleet.AsOf(records)
-	for _, probe.Mirror = range a.MirrorsOf(account) {
+	for _, probe.Mirror = range a.MirrorsOf(account, nil) {
 		url := probe.Mirror.URL
 		setIf(!slices.Contains(a.Mirrors(), probe.Mirror), &url, a.Pages().Host.URL)
 		probes = append(probes, mirrorProbe{probe, url})

@@ -211,7 +211,7 @@ func (a *Registrar) invite(roster *fleet.Roster, account fleet.Account) *fleet.I
 	} else if a.signer != nil { // or else InviteTo finds it in the log
 		inv.Token = a.signer.SignToken(account)
 	}
-	if inv.Mirrors = a.MirrorsOf(account); len(inv.Mirrors) > 0 {
+	if inv.Mirrors = a.MirrorsOf(account, relays); len(inv.Mirrors) > 0 {
 		inv.MirrorKey = a.MirrorKey(account)
 	}
 	for i, r := range relays {

@@ -168,9 +168,12 @@ func (a *Registrar) Address(account fleet.Account) string {
 }
 
 // MirrorsOf returns those that an account's link names: its short address, which is never out of date, and then the latest others.
-func (a *Registrar) MirrorsOf(account fleet.Account) []fleet.Mirror {
+// An address that would be blocked with one of the link's relays takes no turn from a mirror that would not.
+func (a *Registrar) MirrorsOf(account fleet.Account, relays []*fleet.Record) []fleet.Mirror {
 	var own []fleet.Mirror
-	if m := a.pages.Host; m.URL != "" {
+	m := a.pages.Host
+	isBesideRelay := slices.ContainsFunc(relays, func(r *fleet.Record) bool { return r.Relay.Addr.Addr() == m.Addr.Addr() })
+	if m.URL != "" && (!isBesideRelay || len(a.mirrors) == 0) {
 		m.URL = fleet.Address{Base: m.URL, Ticket: a.Ticket(account)}.Folder()
 		own = append(own, m)
 	}

@@ -7,6 +7,7 @@ import (
 	"encoding/base64"
 	"html/template"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/skip2/go-qrcode"
@@ -44,6 +45,9 @@ type view struct {
 	Address  string
 	Link, QR template.URL // empty if there is no link
 }
+
+// SupportText is the support address as people write it.
+func (v view) SupportText() string { return strings.TrimPrefix(v.Support, "mailto:") }
 
 func languageOf(r *http.Request) *texts.Language {
 	return texts.Match(r.URL.Query().Get("lang"), r.Header.Get("Accept-Language"))
