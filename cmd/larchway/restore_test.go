@@ -293,8 +293,8 @@ func TestARetiredNodesNameServesAnotherMachineInAList(t *testing.T) {
 
 func TestARestoredFolderKnowsTheLaterMirrorsAndMonitors(t *testing.T) {
 	d, exit := newLiveDesk(t)
-	d.run("mirror add --url https://old.example/m/ --ip 192.0.2.1")
-	d.forget("mirror remove --url https://old.example:17444/m/", "fleet monitor --out monitor.json", "mirror add --url https://files.example/m/ --ip 192.0.2.1")
+	d.run("mirror add --url https://old.example:17444/m/ --ip ~20")
+	d.forget("mirror remove --url https://old.example:17444/m/", "fleet monitor --out monitor.json", "mirror add --url https://files.example:17444/m/ --ip ~20")
 	bob := d.invite("user add --name bob")
 	equal(t, "a new link's mirrors", []any{len(bob.Mirrors), bob.Mirrors[0].URL}, []any{1, "https://files.example:17444/m/"})
 	equal(t, "the accounts that get a file", maps.Collect(exit.Records().Accounts()), map[fleet.Account]bool{bob.Account: false})
@@ -427,7 +427,7 @@ func TestARestoredFolderRevokesALaterAccountThatARecordNamesByName(t *testing.T)
 	amended := d.invite("user add --name ada").Account
 	d.run("user set --name ada --quota 5MB")
 	restore()
-	d.run("mirror add --url https://files.example/m/ --ip 192.0.2.1")
+	d.run("mirror add --url https://files.example:17444/m/ --ip ~20")
 	restore = d.backup()
 	enrolled := d.invite("user add --name bob").Account
 	restore()
