@@ -377,7 +377,8 @@ func (w *world) callsThird() bool {
 }
 
 func (w *world) controlPort(server string) (control string) {
-	for _, found := range regexp.MustCompile(server+`:(\d{5})`).FindAllString(w.onServer(server, "ss -Hltn"), -1) {
+	listening := w.onServer(server, "ss -Hltn sport lt :30010") // the pages' port is above the exits'
+	for _, found := range regexp.MustCompile(server+`:(\d{5})`).FindAllString(listening, -1) {
 		control = max(control, found)
 	}
 	return control
