@@ -149,6 +149,7 @@ An entry is *current* if no later one overturns its decision or finding. Otherwi
 | [Shared knowledge](shared-knowledge.md) | Learning which relays work, in spite of liars | Current |
 | [Relays that move](relays-that-move.md) | Leaving a burned address with the authority offline | Current |
 | [Mirrors](mirror.md) | Finding relays through a server that nobody trusts | Partly replaced by [Giving out cells](giving-out-cells.md) |
+| [The short address](the-short-address.md) | One secret URL as an account's page, invite and mirror | Current |
 | [Cells](cells.md) | Who is told which address, when the censor holds a thousand accounts | Partly replaced by [What the cells missed](what-the-cells-missed.md) and [Cells that were merged too early](unfinished-tests.md) |
 | [Giving out cells](giving-out-cells.md) | Sealed addresses, and telling a mass burn from an outage, a crash, a freeze or a lie | Partly replaced by [What the cells missed](what-the-cells-missed.md) |
 | [What the cells missed](what-the-cells-missed.md) | Burns that the service did not see, upgrades, sessions that expired, and a censor that sleeps for months | Partly replaced by [Cells that were merged too early](unfinished-tests.md) |
