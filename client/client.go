@@ -76,6 +76,9 @@ type Config struct {
 	// a message then waits up to a second at heavy loss, and a frozen carrier is not
 	// noticed within 3 s. Turn it on where data is dear; see journal/probing.md.
 	SaveData bool
+	// PlainTCP keeps relays from hiding loss from this machine's TCP. A censor that follows sequence numbers can see
+	// them do that. With it, uploads, calls and requests are far slower on a lossy link with no UDP; see journal/skipping-holes.md.
+	PlainTCP bool
 	// Uplinks says how to use a machine that is on several networks at once.
 	Uplinks Uplinks
 	// VPNs names the PPP interfaces that are VPNs, such as L2TP's, which Linux does not tell

@@ -14,6 +14,7 @@ import (
 	"larchway.example/larchway/internal/carrier/login"
 	"larchway.example/larchway/internal/carrier/outgoing"
 	"larchway.example/larchway/internal/dial/uplink"
+	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/pilot"
 )
 
@@ -140,6 +141,9 @@ func (l *link) dial(ctx, unanswered context.Context, uplinks *uplink.Finder, out
 		return
 	}
 	l.conn = conn
+	if skipper, ok := conn.(carrier.Skipper); ok && !c.config.PlainTCP && c.pilot.MaySkip(now) {
+		skipper.AllowSkipping(l)
+	}
 	c.pilot.HandleUp(now, l.id)
 }
 
@@ -199,6 +203,26 @@ func (l *link) worked(ago time.Duration) {
 	now := l.client.lock()
 	defer l.client.unlock(now)
 	l.client.pilot.HandleWorked(now, l.id, now-ago)
+}
+
+// Expendable implements carrier.SkipHandler. A session repairs its own packets, but not its joins.
+func (l *link) Expendable(payload []byte) bool {
+	kind, _, ok := join.Peek(payload)
+	return ok && kind == join.TypeData
+}
+
+// SkippingChanged implements carrier.SkipHandler.
+func (l *link) SkippingChanged(state carrier.Skipping) {
+	now := l.client.lock()
+	defer l.client.unlock(now)
+	l.client.pilot.HandleSkipping(now, l.id, state)
+}
+
+// Blocked implements carrier.SkipHandler.
+func (l *link) Blocked(blocked bool) {
+	now := l.client.lock()
+	defer l.client.unlock(now)
+	l.client.pilot.HandleBlocked(l.id, blocked)
 }
 
 // Received implements carrier.Handler.

@@ -48,3 +48,20 @@ The surprise is those who lose UDP during their visit: 33% and 43% of their fetc
 | A running client | It was the user nobody, with only the privileges over files, and its carriers used CUBIC |
 | The TCP boxes in the simulator and the swarm | Both took the settings and ran without the boxes. They now refuse them |
 | Larchway behind the reassembler and the strict check | [The figures](../docs/figures.md#behind-boxes-that-meddle-with-tcp). VLESS's download collapses behind the reassembler too, since no sender hears of the segments after a hole |
+
+## Where the proxy stands
+
+The population says only that one mobile user in five has a proxy that terminates TCP. The lab chose its place and its algorithm: all of the link's delay and loss lie between the phone and the proxy, and half of the proxies send by CUBIC.
+
+| | The lab | A mobile network, as far as we can tell |
+|---|---|---|
+| The proxy's place | Beside the relay | In the provider's gateway (Farkas, Héder and Nováczki, "A Split Connection TCP Proxy in LTE Networks"; we read its abstract) |
+| From the phone to it | 50 to 200 ms, and up to 10% loss | The radio leg alone, whose link layer repairs most loss |
+| Beyond it | Nothing | The long and lossy way abroad |
+| Who sends across the loss | Downwards the proxy, and upwards the phone | Downwards the relay, which we own, and upwards the proxy |
+
+The right-hand column is a model's judgement, apart from its first row. So the lab is the worst case downwards. By the square-root law, CUBIC passes about 0.45 Mbit/s at 140 ms and 5% loss, and four carriers 1.8 Mbit/s.
+A tunnel that opens a connection for each fetch gets a fresh window each time. About 3% of the people have no UDP and such a proxy, which is enough to decide the p99, and their *limit* takes no account of the proxy.
+The lab lacks the other case, a proxy before the loss. There the phone's kernel sees nothing wrong, while the proxy's is what holds uploads back.
+
+The model was left as it is, so that builds can be compared and the hard case stays in view.

@@ -1,6 +1,7 @@
 package carrier
 
 import (
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,8 +12,9 @@ import (
 // one to resend. So the oldest sibling sends none, and the session can outlive the
 // others. The zero value is ready to use, and nil stands for a carrier on its own.
 type Siblings struct {
-	mu    sync.Mutex
-	fills []*atomic.Bool
+	mu     sync.Mutex
+	fills  []*atomic.Bool
+	proven map[netip.Addr]int // see AddProven
 }
 
 // Join adds a carrier, whose fill is from now on kept set while it may fill its segments.

@@ -122,6 +122,7 @@ type Pilot struct {
 	// starting is set while a dial's first packet has yet to leave.
 	starting bool
 	speed    speed
+	skippers map[CarrierID]*skipper
 	// badCertificate says that the latest dial to end did so for its relay's certificate.
 	badCertificate bool
 

@@ -122,6 +122,7 @@ func (p *Pilot) probeAll(now Time) {
 // planSessions closes the carriers once the last session has left.
 func (p *Pilot) planSessions(now Time) {
 	if p.sessions.Plan(now); !p.ended() {
+		p.planSkipping(now)
 		p.planTrial(now)
 		p.planNotes(now)
 		return

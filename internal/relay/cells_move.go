@@ -43,7 +43,8 @@ func (r *Relay) giveWay(next *nodefile.Node) (kept *keptCells) {
 
 // sameEntrances reports whether two nodes agree in all that an entrance's server is opened with.
 func sameEntrances(a, b *nodefile.Node) bool {
-	return a.MaxCarriers == b.MaxCarriers && a.HideFromScans == b.HideFromScans && a.Record.Relay.Padding == b.Record.Relay.Padding
+	sameDisguise := a.HideFromScans == b.HideFromScans && a.PlainTCP == b.PlainTCP && a.Record.Relay.Padding == b.Record.Relay.Padding
+	return a.MaxCarriers == b.MaxCarriers && sameDisguise
 }
 
 // Close ends the entrances that no relay has adopted, and the loop.

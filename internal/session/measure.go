@@ -32,6 +32,9 @@ func (s *Session) measure(p *path, e *sentPacket, f *wire.Receipt) {
 	if in := &s.route.inbound; in.waited > rtt+lateDatagram/2 { // impossible, unless a clock has jumped
 		*in = inbound{}
 	}
+	if !p.stamped(e) {
+		return
+	}
 	if s.measureCongestion(p); s.telling(p, e) {
 		s.measureDelay(p, e, f, rtt)
 	}

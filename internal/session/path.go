@@ -49,6 +49,7 @@ type path struct {
 	closed   bool   // kept only for its receipts
 	retired  bool   // its relay is draining
 	paused   bool   // nothing may be sent on it for now
+	blocked  bool   // see BlockPath
 	reported PathState
 	health   health.Monitor
 	verdict  signal // tells the peer that it is abandoned, retired or closed
@@ -329,7 +330,7 @@ func (p *path) timeout() time.Duration {
 }
 
 func (s *Session) timing(p *path) health.Timing {
-	t := health.Timing{RTT: p.delay.Least(), Bare: s.congestion.bare.Value(), Timeout: p.timeout(), Questions: s.route.questions()}
+	t := health.Timing{RTT: p.delay.Least(), Bare: s.congestion.bare.Value(), Timeout: p.timeout() + p.answerWait(), Questions: s.route.questions()}
 	t.Slack = 2 * max(p.lastTrip-health.MinGap/2, 0)
 	if !p.Resends && p.lastTrip > t.Timeout {
 		// Otherwise a path that has slowed is benched before each answer, and never measured.

@@ -131,8 +131,10 @@ func (s *Session) reviewShare(p *path) {
 // A path's standing. Only the best that any path has is given data.
 const (
 	standingProven = iota
+	standingProvenSkipped
 	standingProvenOrdered
 	standingTrial
+	standingTrialSkipped
 	standingTrialOrdered
 	standingRetired
 	standingAvoided
@@ -144,6 +146,8 @@ func (s *Session) standing(p *path) int {
 	standing := standingProven
 	if p.SelfPaced {
 		standing = standingProvenOrdered
+	} else if p.Loses {
+		standing = standingProvenSkipped
 	}
 	switch {
 	case p.closed || p.paused || !p.health.Delivering():
@@ -160,7 +164,7 @@ func (s *Session) standing(p *path) int {
 
 // overdue reports that p is late with an answer, though not yet benched.
 func (s *Session) overdue(p *path) bool {
-	return s.now >= p.health.Overdue(health.Timing{Timeout: p.timeout()})
+	return s.now >= p.health.Overdue(health.Timing{Timeout: p.timeout() + p.answerWait()})
 }
 
 // suspect reports that p is overdue, and has missed more questions than loss often takes. At 30% loss

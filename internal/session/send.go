@@ -211,7 +211,7 @@ func (s *Session) draftPayload(d *draft, usable []*path) *path {
 	d.haste, d.bulk = h, h != rate.Urgent
 	// A carrier that resends keeps a packet through any outage. A receipt has the
 	// time on it, by which the peer can tell; see dropLateDatagrams.
-	dated := p.Resends && (kind == workDatagram || kind == workRepair && s.repairDue().lane == datagramLane)
+	dated := p.Resends && (kind == workCall || kind == workDatagram || kind == workRepair && s.repairDue().lane == datagramLane)
 	switch {
 	case kind == workFiller:
 		s.route.trialDebt -= MaxPacket
@@ -308,7 +308,7 @@ func (s *Session) lifeline(p *path) bool {
 
 // allowed reports whether the account's limit and a censor's allowance let a packet onto p now.
 func (s *Session) allowed(p *path) bool {
-	return !s.limited() && (p.receipted > 0 || p.inflight < allowanceWindow || !s.lifeline(p)) // a receipt will make room
+	return !p.blocked && !s.limited() && (p.receipted > 0 || p.inflight < allowanceWindow || !s.lifeline(p)) // a receipt will make room
 }
 
 // limited reports whether the account's limit holds packets back.

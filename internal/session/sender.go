@@ -14,6 +14,8 @@ type Traits struct {
 	// SelfPaced says that the carrier has a congestion control of its own, which the session cannot steer.
 	// The path then has a window, where the others share their uplink's controller.
 	SelfPaced bool
+	// Loses says that Resends holds only for the peer's packets. Ours are lost as the link loses them.
+	Loses bool
 }
 
 // The traits of the usual carriers.

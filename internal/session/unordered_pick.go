@@ -13,8 +13,8 @@ func (s *Session) pick(paths []*path, h rate.Haste) *path {
 	if !s.admits(h) {
 		return nil
 	}
-	var wide, sure [maxPaths]*path
-	if paths = s.passingLarge(paths, wide[:0]); h == rate.Urgent {
+	var open, wide, sure [maxPaths]*path
+	if paths = s.passingLarge(unblocked(paths, open[:0]), wide[:0]); h == rate.Urgent {
 		paths = preferred(paths, sure[:0], s.sure)
 	}
 	var best *path

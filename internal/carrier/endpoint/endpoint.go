@@ -47,6 +47,8 @@ type Config struct {
 	Padding carrier.Padding
 	// MaxCarriers bounds both kinds together. Further clients get the site.
 	MaxCarriers int
+	// PlainTCP has tls carriers acknowledge only what has arrived, whatever clients ask.
+	PlainTCP bool
 	// With Site.BehindProxy, only tls carriers are served.
 	Site cover.Config
 	// Loop, if set, reads the UDP sockets.
@@ -114,6 +116,7 @@ func Listen(config Config, h carrier.ServerHandler) (*Server, error) {
 		site:     site,
 		tls:      tls.NewServer(door, config.Padding, j, config.Site.Shares),
 	}
+	s.tls.NeverSkips = config.PlainTCP
 	var transport *quicgo.Transport
 	if udp != nil {
 		s.quic = quic.Serve(udp, door, config.Padding, j)

@@ -31,6 +31,10 @@ const (
 	keyPhaseBits = 34
 	// maxFalseStarts bounds the work that bytes which only look like headers can cause.
 	maxFalseStarts = 16
+	// maxFragments bounds what is kept beside holes that may never be filled.
+	maxFragments = 256
+	// ownOverhead is what one of these records adds to its messages.
+	ownOverhead = recordHeader + seal.Overhead
 
 	up, down = "tls up", "tls down"
 )
@@ -91,6 +95,10 @@ type records struct {
 	socket *socket
 	sealer recordSealer
 	opener recordOpener
+	// If they are set, sealing is shown all messages with the offsets that their records lie
+	// between, and skips is asked at each arrival whether holes may stay open for good.
+	sealing func(messages []byte, start, end int64)
+	skips   func() bool
 }
 
 func newRecords(s *socket, k keys, out, in string) *records {
@@ -106,12 +114,20 @@ var scratch = sync.Pool{New: func() any { return new([2 * maxBundle]byte) }}
 func (r *records) write(messages []byte, size int) error {
 	buf := scratch.Get().(*[2 * maxBundle]byte)
 	defer scratch.Put(buf)
-	_, err := r.socket.Write(r.sealer.append(buf[:0], messages, size))
+	start := r.sealer.offset
+	sealed := r.sealer.append(buf[:0], messages, size)
+	if r.sealing != nil {
+		r.sealing(messages, start, r.sealer.offset)
+	}
+	_, err := r.socket.Write(sealed)
 	return err
 }
 
 func (r *records) read(take func([]byte) error) error {
-	return r.socket.receive(func(offset int64, data []byte) error { return r.opener.add(offset, data, take) })
+	return r.socket.receive(func(offset int64, data []byte) error {
+		r.opener.lastingHoles = r.skips != nil && r.skips()
+		return r.opener.add(offset, data, take)
+	})
 }
 
 type recordSealer struct {
@@ -139,10 +155,11 @@ func (s *recordSealer) append(dst, messages []byte, size int) []byte {
 // those of records that are not whole yet.
 type recordOpener struct {
 	recordKey
-	fragments   []fragment // in order, and not touching
-	falseStarts int
-	reach       int64 // how far beyond a hole the peer can send
-	got, end    int64 // the number of bytes that have come, and the offset after the highest
+	fragments    []fragment // in order, and not touching
+	falseStarts  int
+	lastingHoles bool  // the fragments beside them are dropped once they are out of reach
+	reach        int64 // how far beyond a hole the peer can send
+	got, end     int64 // the number of bytes that have come, and the offset after the highest
 }
 
 type fragment struct {
@@ -175,7 +192,11 @@ func (o *recordOpener) add(offset int64, data []byte, take func([]byte) error) e
 		}
 	}
 	o.fragments = slices.Replace(o.fragments, first, last, left...)
-	if o.got, o.end = o.got+int64(len(data)), max(o.end, f.end()); err == nil && o.stranded() {
+	o.got, o.end = o.got+int64(len(data)), max(o.end, f.end())
+	for o.lastingHoles && len(o.fragments) > 0 && (len(o.fragments) > maxFragments || o.end-o.fragments[0].end() > o.reach) {
+		o.fragments = slices.Delete(o.fragments, 0, 1)
+	}
+	if err == nil && o.stranded() {
 		return errBadRecord
 	}
 	return err

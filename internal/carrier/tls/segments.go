@@ -24,6 +24,8 @@ type cutter struct {
 	// piece is the longest, or 0 if they are never cut. open is the length of one
 	// that later writes may add to, as they do while coalesce is set.
 	piece, open int
+	// apart has each write leave in segments of its own, which are as long as is safe.
+	apart bool
 }
 
 // safeSegment returns the most that a segment of ours can hold on a 1280-byte path.
@@ -42,6 +44,16 @@ func (s *socket) endHandshake() {
 }
 
 func (c *cutter) cutting() bool { return c.piece > 0 && !c.fill.Load() }
+
+// writeApart writes a record, which fits one segment unless it is a full one on a narrow IPv6 path.
+func (s *socket) writeApart(record []byte) (int, error) {
+	first := len(record)
+	if s.cutting() {
+		first = min(first, s.safeSegment())
+	}
+	s.open = 0
+	return writePieces(s, record, first)
+}
 
 // writeCut writes b in pieces that the kernel may not put together.
 func (s *socket) writeCut(b []byte) (n int, err error) {

@@ -26,6 +26,9 @@ var upgrader = websocket.Upgrader{
 
 // A Server is the relay's end of all tls carriers. It gets them from a web server.
 type Server struct {
+	// NeverSkips, which is set before the first carrier, has it acknowledge only what has arrived, whatever clients ask.
+	NeverSkips bool
+
 	door    *login.Door
 	padding carrier.Padding
 	handler carrier.ServerHandler
@@ -102,6 +105,7 @@ func (s *Server) TakeOver(w http.ResponseWriter, r *http.Request) bool {
 	c := newStream(newSocket(conn, relayWindow), s.padding, s.pools)
 	if c.framing, c.varies = newWebSocket(ws), !lean; direct {
 		c.goDirect(keys, down, up)
+		c.maySkip = !s.NeverSkips
 		c.socket.expectsLoss = slices.Contains(websocket.Subprotocols(r), lossyProtocol)
 		if r, known := inspect(c.socket.raw); known {
 			c.leg = r.minRTT

@@ -140,6 +140,8 @@ func (s *socket) Read(b []byte) (int, error) {
 func (s *socket) Write(b []byte) (n int, err error) {
 	if own := s.own.Load(); own != nil {
 		n, err = own.Write(b)
+	} else if s.apart {
+		n, err = s.writeApart(b)
 	} else if s.cutting() {
 		n, err = s.writeCut(b)
 	} else {

@@ -47,6 +47,12 @@ const (
 	messageHead
 	messageTail
 	reassembled // a box holds the receiver's segments behind holes
+	// A client asks for holes to be skipped in one of two ways, and its relay answers with the other two.
+	skipAfterTest
+	skipAtOnce
+	mayUndo // a client that would ask for that says so at once
+	skipState
+	skippedHoles
 )
 
 var errMalformed = errors.New("malformed bundle on a tls carrier")
@@ -104,6 +110,8 @@ type stream struct {
 	splitter
 	joiner
 	reassembler
+	holeSkipper
+	skipAsker
 	peerOutOfOrder atomic.Bool
 }
 
@@ -117,7 +125,12 @@ func newStream(s *socket, padding carrier.Padding, p pools) *stream {
 // goDirect has the stream use records of its own, with the keys of these directions.
 func (s *stream) goDirect(k keys, out, in string) {
 	s.socket.endHandshake()
-	s.framing, s.socket.adoptions = newRecords(s.socket, k, out, in), s.pools.adoptions
+	r := newRecords(s.socket, k, out, in)
+	r.skips = s.watchSkips
+	if s.pools == clientPools {
+		r.sealing = s.keep
+	}
+	s.framing, s.socket.adoptions = r, s.pools.adoptions
 }
 
 // send queues the messages that there is room for.
@@ -138,6 +151,7 @@ func (s *stream) enqueueLocked(m carrier.Message, now time.Time) bool {
 	if s.leg > 0 && s.pushLocked(legMessage(s.leg), now) {
 		s.leg = 0
 	}
+	s.addHoleNewsLocked(m, now)
 	s.probes = 0
 	s.carried(m, now)
 	s.route.sent(m, now)
@@ -202,6 +216,7 @@ func (s *stream) discard() {
 func (s *stream) read(deliver func([]carrier.Message)) error {
 	defer s.unacked.close()
 	defer s.socket.Close()
+	defer s.countAsProven(false)
 	var msgs []carrier.Message
 	return s.framing.read(func(bundle []byte) (err error) {
 		s.readAt.Store(int64(clock()))
@@ -236,7 +251,13 @@ func (s *stream) obey(m carrier.Message) (joined carrier.Message, ok bool) {
 		s.route.told(m.Payload)
 	case m.Exit == reassembled:
 		s.behindBox.Store(s.pools == clientPools)
+	case m.Exit == skipState:
+		s.toldOfSkipping(m.Payload)
+	case m.Exit == skippedHoles:
+		s.toldOfHoles(m.Payload)
 	case s.pools == clientPools:
+	case m.Exit == skipAfterTest, m.Exit == skipAtOnce, m.Exit == mayUndo:
+		s.askedToSkip(m.Exit)
 	case m.Exit == usualProbe:
 		s.mostEarly.Store(earlyProbes)
 	case m.Exit == leanProbe:

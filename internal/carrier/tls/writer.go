@@ -33,6 +33,7 @@ type writer struct {
 // write drains the queue. After a failure the reader reports the end.
 func (s *stream) write() {
 	for b := s.dequeue(); b != nil; b = s.dequeue() {
+		s.offerUndoing(b)
 		err := s.orderSegments(b)
 		if err == nil && s.hasRoom(b) {
 			err = s.writeBundle(b)
@@ -55,6 +56,7 @@ func (s *stream) write() {
 			s.observe(clock())
 			_ = s.tell(outOfOrder) // the next write fails too
 		}
+		s.askToSkip()
 		s.tellOfBox()
 		s.gather()
 	}
@@ -64,6 +66,10 @@ func (s *stream) write() {
 // What goes stale meanwhile is dropped, so that a connection that comes back
 // from a timeout does not spend its small window on it.
 func (s *stream) writeBundle(b *bundle) error {
+	if s.skipping().Loses() && s.socket.inKernel() {
+		return s.writeUnpaced(b)
+	}
+	s.socket.apart = false
 	g, data := &s.governor, b.data
 	for len(data) > 0 {
 		now := clock()
@@ -119,9 +125,7 @@ func (s *stream) observe(now time.Duration) bool {
 	if s.socket.cutting() {
 		r.segment = min(r.segment, s.socket.piece)
 	}
-	if 0 < r.timeouts && r.timeouts <= promptTimeouts && (r.timeouts != g.last.timeouts || r.acked != g.last.acked) {
-		undoBackoff(s.socket.raw)
-	}
+	s.hastenTimeouts(r)
 	patience := g.patience()
 	if g.observe(now, r); g.patience() != patience {
 		limitPatience(s.socket.raw, g.patience())
@@ -142,6 +146,14 @@ func (s *stream) observe(now time.Duration) bool {
 		limitRate(s.socket.raw, limit)
 	}
 	return true
+}
+
+// hastenTimeouts takes a reading before the governor does.
+func (s *stream) hastenTimeouts(r reading) {
+	last := s.governor.last
+	if 0 < r.timeouts && r.timeouts <= promptTimeouts && (r.timeouts != last.timeouts || r.acked != last.acked) {
+		undoBackoff(s.socket.raw)
+	}
 }
 
 // wholeMessages returns the length of the bundle's first messages: as many as

@@ -63,6 +63,7 @@ relink, the file or variable counts again only once its link has changed.`,
 	flags.BoolVar(&f.StayBlocked, "keep-kill-switch", false, "with --tun, leave the machine offline after a clean stop too")
 	flags.StringVar(&f.dns, "dns", "", "with --tun, give real addresses in place of stand-ins, from the resolver at `IP`, or from the exit's own if IP is \"exit\"")
 	flags.BoolVar(&f.HTTP3, "http3", false, "with --tun, let browsers use HTTP/3, which is much slower through the tunnel than TCP")
+	flags.BoolVar(&f.PlainTCP, "plain-tcp", false, "never let a relay acknowledge lost TCP segments, which a censor could notice; with no UDP, sending is then far slower under loss")
 	flags.BoolVar(&f.SaveData, "save-data", false, "use less data for chats and other trickles, which then wait longer on a lossy link")
 	return cmd
 }

@@ -50,9 +50,12 @@ type Settings struct {
 	BehindProxy bool
 	// HideFromScans keeps a scan of addresses from listing the relay. It is off for a node that is added by hand, since it takes
 	// port 80, and refuses a monitor or a CDN that asks by address. "setup" and "node bulk" turn it on; see journal/hiding-from-scans.md.
-	HideFromScans bool   `json:",omitempty"`
-	MoveHook      string // a program
-	MovesPerDay   int    // 0 means DefaultMovesPerDay
+	HideFromScans bool `json:",omitempty"`
+	// PlainTCP keeps the relay from hiding loss from its clients' kernels, which a censor that follows sequence numbers can see.
+	// Phones with no UDP then send far more slowly on a lossy link; see journal/skipping-holes.md.
+	PlainTCP    bool   `json:",omitempty"`
+	MoveHook    string // a program
+	MovesPerDay int    // 0 means DefaultMovesPerDay
 	// CellAddresses is how many more addresses the relay holds at a time, each known to one cell of accounts. They keep
 	// honest users served when the censor holds accounts. It is zero by default, since addresses cost money and need the
 	// accounts service. Set it wherever strangers can get accounts; see journal/cells.md.
@@ -105,6 +108,7 @@ func (s *Settings) Flags(role fleet.Role) *pflag.FlagSet {
 	f.StringVar(&s.ACMERoots, "acme-roots", s.ACMERoots, "PEM roots to trust for acme-server, if not the system's")
 	f.BoolVar(&s.BehindProxy, "behind-proxy", s.BehindProxy, "a reverse proxy or CDN ends TLS at the public address; serve plain HTTP on listen")
 	f.BoolVar(&s.HideFromScans, "hide-from-scans", s.HideFromScans, "refuse visitors who do not know a server name that clients use, and redirect port 80, as a common web server does")
+	f.BoolVar(&s.PlainTCP, "plain-tcp", s.PlainTCP, "never acknowledge a client's lost TCP segments, which a censor could notice; phones with no UDP then send far more slowly under loss")
 	f.StringVar(&s.MoveHook, "move-hook", s.MoveHook, "program that gets a burned relay a new address and prints it, once the spares are used")
 	f.Var(countValue(&s.MovesPerDay, 0), "moves-per-day", fmt.Sprintf("most moves in a day, of which a quarter may come at once; 0 means %d", DefaultMovesPerDay))
 	f.Var(countValue(&s.CellAddresses, 0), "cell-addresses", "most further addresses to serve at a time, each of which the accounts service tells to one cell of accounts")

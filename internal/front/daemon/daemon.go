@@ -39,6 +39,7 @@ type Config struct {
 	EventsFile string // empty for none
 	LocalAddr  netip.Addr
 	SaveData   bool
+	PlainTCP   bool
 	Uplinks    client.Uplinks
 	VPNs       []string
 	Buffer     uint16 // client.Config.MemoryLimit, in MiB
@@ -84,7 +85,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 
-	clientConfig := client.Config{Invite: invite, StateDir: config.StateDir, LocalAddr: config.LocalAddr, SaveData: config.SaveData, Uplinks: config.Uplinks, VPNs: config.VPNs, MemoryLimit: int64(config.Buffer) << 20}
+	clientConfig := client.Config{Invite: invite, StateDir: config.StateDir, LocalAddr: config.LocalAddr, SaveData: config.SaveData, PlainTCP: config.PlainTCP, Uplinks: config.Uplinks, VPNs: config.VPNs, MemoryLimit: int64(config.Buffer) << 20}
 	if line := (&uplink.Finder{VPNs: config.VPNs}).PPPLine(); line != "" {
 		config.Log.Printf("%s is taken for a line, so other uplinks may be used too; if it is a VPN that must not be bypassed, give --vpn %[1]s", line)
 	}

@@ -30,6 +30,7 @@ type Conn struct {
 	mu      sync.Mutex
 	room    sync.Cond // for Write
 	m       *machine
+	base    int64 // what Receive adds to the machine's offsets
 	timer   *time.Timer
 	timerAt time.Duration
 	out     segment
@@ -78,6 +79,9 @@ func (c *Conn) Receive(offset int64, deliver func(offset int64, data []byte) err
 		err = deliver(offset, unread)
 		offset += int64(len(unread))
 	}
+	c.mu.Lock()
+	c.base = offset
+	c.mu.Unlock()
 	var fresh []piece
 	handle := func(packet []byte) {
 		var ended error

@@ -80,6 +80,10 @@ func (r *receiver) arrived(now time.Duration, offset int64, s *segment, deliver 
 	case offset < r.expected && offset >= r.lastAck-1:
 		r.challenge(now) // a keep-alive
 	}
+	r.takeFin(now)
+}
+
+func (r *receiver) takeFin(now time.Duration) {
 	if r.expected == r.finAt {
 		r.expected, r.ackAt = r.expected+1, now
 	}

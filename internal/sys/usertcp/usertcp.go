@@ -5,7 +5,7 @@
 // segment at a time. A [Conn] hands over bytes as they arrive, with their
 // offset, and sends at the rate that its owner sets. To the peer and to the
 // path it is still TCP: every byte is resent until it is acknowledged, and
-// none is acknowledged that did not arrive.
+// none is acknowledged that did not arrive, unless the owner asks for that ([Conn.Skip]).
 //
 // Taking a connection from the kernel needs privilege. That lives in a helper
 // process ([Serve]), which hands out the segments of one connection to whoever
@@ -61,6 +61,8 @@ type machine struct {
 	sender
 	receiver
 	release releases
+	undo    undoer
+	skip    skipper
 	recent  uint32 // the peer's timestamp, to be echoed
 	echoed  uint32 // the latest of ours that has come back
 	heard   bool   // nothing is sent before, since there is no timestamp to echo
@@ -90,8 +92,8 @@ func (m *machine) handle(now time.Duration, s *segment, deliver func(offset int6
 		m.challenge(now) // RFC 5961
 		return
 	}
-	if !m.heard || offset <= m.lastAck && int32(s.timestamp-m.recent) > 0 {
-		m.recent = s.timestamp
+	if echo := m.echoFor(offset, s); !m.heard || offset <= m.lastAck && int32(echo-m.recent) > 0 {
+		m.recent = echo
 	}
 	m.heard, m.heardAt = true, now
 	if age := int32(m.clock(now) - s.echo); m.Timestamps && int32(s.echo-m.echoed) > 0 && age >= 0 {
@@ -99,6 +101,7 @@ func (m *machine) handle(now time.Duration, s *segment, deliver func(offset int6
 			m.sample(now, time.Duration(age)*time.Millisecond)
 		}
 	}
+	m.keepLastAcknowledged(ack)
 	m.acknowledged(now, ack, s)
 	if m.release.reassembled() && !m.unsacked.found() {
 		m.unsacked.refuted, m.unsacked.unreported = false, sureHoles
@@ -106,7 +109,9 @@ func (m *machine) handle(now time.Duration, s *segment, deliver func(offset int6
 	if offset+int64(len(s.data)) > m.expected && len(s.data) > 0 {
 		m.watchRelease(now, offset, s)
 	}
+	m.takeSkipped(now, offset, s.data, deliver)
 	m.arrived(now, offset, s, deliver)
+	m.skipHoles(now, s)
 }
 
 // poll fills s with the next segment to send, and reports false if none is due.
@@ -116,6 +121,9 @@ func (m *machine) poll(now time.Duration, s *segment) bool {
 	}
 	if !m.heard || m.err != nil {
 		return false
+	}
+	if m.nextTest(now, s) {
+		return true
 	}
 	offset, data, fin, ok := m.nextSegment(now, m.heardAt)
 	if !ok && now < m.ackDue() {

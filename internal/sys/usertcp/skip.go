@@ -1,0 +1,221 @@
+package usertcp
+
+import (
+	"slices"
+	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+)
+
+// A peer's kernel slows down for every loss that it hears of. If its owner can do without the lost bytes, the
+// receiver may *skip* each hole: it acknowledges what follows as if all had come. Some middleboxes drop such an
+// acknowledgement, so it is first tried on a segment that changes nothing. See journal/skipping-holes.md.
+
+// Skipping is how a receiver treats holes.
+type Skipping uint8
+
+// The ways. Only with SkipOn is anything acknowledged that did not arrive.
+const (
+	SkipOff     Skipping = iota
+	SkipTesting          // holes are used to test the path
+	SkipOn
+	SkipRefused // the path has failed the test
+)
+
+const (
+	// The path is refused once so many holes in a row were filled with no answer to their tests.
+	refusingMisses = 6
+	// A test is sent so many times at once, and again after each round trip.
+	testCopies = 2
+	// A peer that leaves a tested hole open for this long, and goes on sending, has taken the test for an acknowledgement.
+	takenAfter = 3 * time.Second
+	// Skipped segments that come again so many times show that the acknowledgements do not pass.
+	stuckResends = 3
+	// Each time that happens, twice as many tests must pass, up to this.
+	mostAnswers = 8
+	// So many skipped holes are remembered, to take them if they were only late, and to go back to.
+	maxSkipped = 512
+	// Skipping ends after this long with no hole.
+	skipFor = time.Minute
+)
+
+// A Hole is bytes of the stream that were skipped.
+type Hole struct{ Start, End int64 }
+
+type skipper struct {
+	state   Skipping
+	skipped []run  // in order
+	untold  []Hole // that the owner has yet to take
+	holeAt  time.Duration
+
+	// The test acknowledges up to testTo, and is void once all below that has come. It is zero with no test.
+	testTo           int64
+	testSince        time.Duration
+	testAt           time.Duration // of the next copies
+	copies           int           // that are still to be sent now
+	misses           int
+	answers, needed  int
+	resentAt         int64 // the offset of the segment that has last come again
+	resends          int
+	lastAcknowledged [2]byte // the bytes before acked
+}
+
+// skipHoles follows the arrival of a segment.
+func (m *machine) skipHoles(now time.Duration, s *segment) {
+	k := &m.skip
+	if len(m.runs) > 0 {
+		k.holeAt = now
+	}
+	if k.state == SkipTesting {
+		m.judgeTest(now, s)
+	}
+	switch {
+	case k.state != SkipOn && k.state != SkipTesting:
+	case now-k.holeAt > skipFor:
+		*k = skipper{untold: k.untold, lastAcknowledged: k.lastAcknowledged}
+	case k.state == SkipOn && len(m.runs) > 0:
+		for _, x := range m.runs {
+			k.skipped = append(k.skipped, run{m.expected, x.start})
+			k.untold = append(k.untold, Hole{m.expected, x.start})
+			m.expected = x.end
+		}
+		k.skipped = k.skipped[max(len(k.skipped)-maxSkipped, 0):]
+		m.runs, m.ackAt = nil, now
+		m.takeFin(now)
+	}
+}
+
+// judgeTest looks for the answer to a test, which is a report that its byte came twice (RFC 2883).
+func (m *machine) judgeTest(now time.Duration, s *segment) {
+	k := &m.skip
+	if k.testTo > 0 && m.expected >= k.testTo {
+		// Otherwise the segment was only late, or the peer hears nothing at all.
+		if now-k.testSince > m.info.MinRTT*3/4 && m.echoedAt >= k.testSince-time.Millisecond {
+			k.misses++
+			k.answers = 0
+		}
+		k.testTo = 0
+	}
+	answered := k.testTo > 0 && slices.ContainsFunc(s.sacks, func(b header.SACKBlock) bool {
+		return b.End-b.Start == 1 && int32(uint32(b.End)-s.ack) < 0
+	})
+	if answered {
+		k.answers++
+	}
+	switch {
+	case answered && k.answers >= k.needed, k.testTo > 0 && now-k.testSince > takenAfter && m.runs[len(m.runs)-1].end > k.testTo+burst*int64(m.MSS):
+		k.state, k.testTo, k.misses, k.answers = SkipOn, 0, 0, 0
+	case k.misses >= refusingMisses:
+		k.state = SkipRefused
+	case k.testTo == 0 && len(m.runs) > 0:
+		k.testTo, k.testSince, k.testAt = m.runs[len(m.runs)-1].end, now, now
+	}
+}
+
+// nextTest fills s with a test if one is due. It resends one old byte, which the peer drops
+// with all that the segment says, and it goes ahead of the SACK that will have the hole filled.
+func (m *machine) nextTest(now time.Duration, s *segment) bool {
+	k := &m.skip
+	if k.state != SkipTesting || k.testTo == 0 || m.acked < int64(len(k.lastAcknowledged)) {
+		return false
+	}
+	if now >= k.testAt && m.heardAt >= k.testAt {
+		k.copies, k.testAt = testCopies, now+m.smoothed
+	}
+	if k.copies == 0 {
+		return false
+	}
+	k.copies--
+	m.fill(now, s, m.acked-int64(len(k.lastAcknowledged)))
+	s.data, s.ack, s.timestamp = k.lastAcknowledged[:1], m.RecvNext+uint32(k.testTo), m.clock(now)
+	s.window = uint16(min((m.edge-k.testTo)>>m.receiver.scale, 0xffff))
+	return true
+}
+
+// keepLastAcknowledged comes before the bytes below ack are dropped.
+func (m *machine) keepLastAcknowledged(ack int64) {
+	last := &m.skip.lastAcknowledged
+	gone := m.buffer[:max(min(ack, m.written())-m.acked, 0)]
+	for _, b := range gone[max(len(gone)-len(last), 0):] {
+		last[0], last[1] = last[1], b
+	}
+}
+
+// takeSkipped passes on the bytes of a segment that lie in skipped holes, and notices a peer that is stuck.
+func (m *machine) takeSkipped(now time.Duration, offset int64, data []byte, deliver func(int64, []byte)) {
+	k := &m.skip
+	end := offset + int64(len(data))
+	if len(k.skipped) == 0 || len(data) == 0 || offset >= m.expected {
+		return
+	}
+	var left []run
+	for _, hole := range k.skipped {
+		x := run{max(hole.start, offset), min(hole.end, end)}
+		if x.start >= x.end {
+			left = append(left, hole)
+			continue
+		}
+		deliver(x.start, data[x.start-offset:x.end-offset])
+		for _, part := range []run{{hole.start, x.start}, {x.end, hole.end}} {
+			if part.start < part.end {
+				left = append(left, part)
+			}
+		}
+	}
+	k.skipped = left[max(len(left)-maxSkipped, 0):]
+	if offset != k.resentAt {
+		k.resentAt, k.resends = offset, 0
+	}
+	k.resends++
+	if k.resends >= stuckResends && k.state == SkipOn {
+		m.goBack(now, end)
+	}
+}
+
+// goBack reopens the holes from offset on, where the peer still is, and tests the path again.
+func (m *machine) goBack(now time.Duration, offset int64) {
+	k := &m.skip
+	holes := slices.DeleteFunc(k.skipped, func(x run) bool { return x.start < offset })
+	k.state, k.skipped, k.holeAt, k.needed = SkipTesting, nil, now, min(2*max(k.needed, 1), mostAnswers)
+	for i := len(holes) - 1; i >= 0; i-- {
+		if holes[i].end < m.expected {
+			m.runs = slices.Insert(m.runs, 0, run{holes[i].end, m.expected})
+		}
+		m.expected = holes[i].start
+	}
+	m.latest, m.lastAck, m.ackAt = [len(m.latest)]int64{}, min(m.lastAck, m.expected), now
+}
+
+// Skip has the connection skip holes: at once if the path is known to allow it, and otherwise after a test.
+// [Conn.Receive] then never hands over the bytes of most holes. It does nothing on a path that has refused.
+func (c *Conn) Skip(known bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.m.startSkipping(c.now(), known)
+}
+
+func (m *machine) startSkipping(now time.Duration, known bool) {
+	k := &m.skip
+	untried := k.state == SkipOff || k.state == SkipTesting && k.misses == 0 && k.needed == 0
+	if !untried {
+		return
+	}
+	k.state, k.holeAt = SkipTesting, now
+	if known {
+		k.state, k.testTo = SkipOn, 0
+	}
+}
+
+// Skipped returns how holes are treated now, and those that were skipped since the last call, by [Conn.Receive]'s offsets.
+// An owner that has called [Conn.Skip] must call this for all that it is handed.
+func (c *Conn) Skipped() (Skipping, []Hole) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	holes := c.m.skip.untold
+	c.m.skip.untold = nil
+	for i := range holes {
+		holes[i].Start += c.base
+		holes[i].End += c.base
+	}
+	return c.m.skip.state, holes
+}

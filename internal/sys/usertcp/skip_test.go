@@ -1,0 +1,177 @@
+package usertcp
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
+)
+
+// A skipWire is a wire whose second end may skip the first one's holes. The first treats a test as Linux does.
+type skipWire struct {
+	*wire
+	strict bool // acknowledgements of what has not passed are dropped
+	passed receiver
+	dsack  *header.SACKBlock // that the first end's next segment reports
+	sent   []byte
+}
+
+func newSkipWire(t *testing.T, seed uint64, loss float64) *skipWire {
+	w := &skipWire{wire: newWire(seed, loss)}
+	client, relay := w.ends[0], w.ends[1]
+	w.box = func(to int, s segment) []segment {
+		if to == 1 {
+			w.pass(t, &s)
+			return []segment{s}
+		}
+		if w.strict && unwrap(s.ack, relay.RecvNext, relay.expected) > w.passed.expected {
+			return nil
+		}
+		if len(s.data) == 1 && unwrap(s.seq, client.RecvNext, client.expected)+1 < client.expected {
+			w.dsack, client.ackAt = &header.SACKBlock{Start: seqnum.Value(s.seq), End: seqnum.Value(s.seq + 1)}, w.now
+			w.answerTest()
+			return nil
+		}
+		return []segment{s}
+	}
+	w.write(1, 100)
+	w.run(2 * time.Second)
+	return w
+}
+
+// pass notes a segment of the first end, as a box beyond the loss sees it.
+func (w *skipWire) pass(t *testing.T, s *segment) {
+	offset := unwrap(s.seq, w.ends[1].RecvNext, w.ends[1].expected)
+	if end := offset + int64(len(s.data)); len(s.data) > 0 && end > w.passed.expected {
+		if !bytes.Equal(s.data, w.sent[offset:end]) {
+			t.Fatalf("wrong bytes at %d", offset)
+		}
+		w.passed.add(run{max(offset, w.passed.expected), end}, func(run) {})
+	}
+}
+
+func (w *skipWire) answerTest() {
+	var s segment
+	client := w.ends[0]
+	client.fill(w.now, &s, client.next)
+	s.window, s.sacks = 0xffff, []header.SACKBlock{*w.dsack}
+	if w.random.Float64() >= w.loss {
+		both := w.flying[w.now+oneWay]
+		both[1] = append(both[1], client.encode(make([]byte, 1500), &s))
+		w.flying[w.now+oneWay] = both
+	}
+}
+
+// upload writes 100 segments a second.
+func (w *skipWire) upload(length time.Duration) {
+	for end := w.now + length; w.now < end; w.run(10 * time.Millisecond) {
+		w.sent = append(w.sent, w.write(0, 1000)...)
+	}
+}
+
+// check waits for the end, and fails unless each byte has come once and right, or lies in a hole that was reported.
+func (w *skipWire) check(t *testing.T) (missing int) {
+	t.Helper()
+	w.run(10 * time.Second)
+	relay := w.ends[1]
+	if client := w.ends[0]; client.acked != int64(len(w.sent)) || len(relay.got) != len(w.sent) {
+		t.Fatalf("%d bytes of %d are acknowledged, and the last to come was %d", client.acked, len(w.sent), len(relay.got))
+	}
+	blank := make([]byte, 100)
+	for at := 0; at < len(w.sent); at += len(blank) {
+		if got := relay.got[at:][:len(blank)]; !bytes.Equal(got, w.sent[at:][:len(blank)]) {
+			missing += len(blank)
+			if !slices.ContainsFunc(relay.skip.untold, func(h Hole) bool { return h.Start < int64(at+len(blank)) && int64(at) < h.End }) {
+				t.Fatalf("the bytes at %d are wrong, and in no hole", at)
+			}
+		}
+	}
+	if relay.count > len(w.sent) {
+		t.Fatalf("%d bytes were handed over, of %d", relay.count, len(w.sent))
+	}
+	return missing
+}
+
+func TestHolesAreSkippedOnceATestHasPassed(t *testing.T) {
+	for seed := range uint64(8) {
+		w := newSkipWire(t, seed, []float64{0.03, 0.3}[seed%2])
+		w.ends[1].startSkipping(w.now, false)
+		w.upload(10 * time.Second)
+		if share := float64(w.check(t)) / float64(len(w.sent)); w.ends[1].skip.state != SkipOn || share < w.loss/3 {
+			t.Errorf("seed %d: the state is %d, and %.3f of the bytes were skipped", seed, w.ends[1].skip.state, share)
+		}
+	}
+}
+
+func TestNothingIsSkippedUnaskedOrBehindAStrictCheck(t *testing.T) {
+	for seed := range uint64(8) {
+		w, want := newSkipWire(t, seed, []float64{0.03, 0.3}[seed%2]), SkipOff
+		if seed >= 2 {
+			w.strict, want = true, SkipRefused
+			w.ends[1].startSkipping(w.now, false)
+		}
+		w.upload(10 * time.Second)
+		if missing := w.check(t); w.ends[1].skip.state != want || missing > 0 {
+			t.Errorf("seed %d: the state is %d, and %d bytes were skipped", seed, w.ends[1].skip.state, missing)
+		}
+	}
+}
+
+func TestAConnectionOutlivesAStrictCheckThatBeginsWhileItSkips(t *testing.T) {
+	for seed := range uint64(8) {
+		w := newSkipWire(t, seed, []float64{0.03, 0.3}[seed%2])
+		w.strict = true
+		w.ends[1].startSkipping(w.now, true)
+		w.upload(15 * time.Second)
+		if missing := w.check(t); missing > 0 {
+			t.Errorf("seed %d: the state is %d, and %d bytes were skipped", seed, w.ends[1].skip.state, missing)
+		}
+	}
+}
+
+func TestSkippingOutlivesAnOutageOfTheWayBackAndEndsWithTheLoss(t *testing.T) {
+	w := newSkipWire(t, 1, 0.1)
+	relay, passes := w.ends[1], w.box
+	relay.startSkipping(w.now, true)
+	w.upload(2 * time.Second)
+	w.box = func(to int, s segment) []segment { return passes(to, s)[:to] }
+	w.upload(5 * time.Second)
+	w.box = passes
+	if w.upload(5 * time.Second); relay.skip.state != SkipOn {
+		t.Errorf("after the outage the state is %d", relay.skip.state)
+	}
+	w.loss = 0
+	if w.upload(skipFor + time.Second); relay.skip.state != SkipOff {
+		t.Errorf("with no loss the state is %d", relay.skip.state)
+	}
+	w.check(t)
+}
+
+func TestALateSegmentIsTakenOnceThoughItsHoleWasSkipped(t *testing.T) {
+	e := newWire(1, 0).ends[0]
+	e.startSkipping(0, true)
+	for _, from := range []uint32{0, 400, 200, 200, 100, 300} {
+		e.handle(0, &segment{seq: e.RecvNext + from, ack: e.SendNext, data: make([]byte, 100)}, e.deliver)
+	}
+	if e.count != 500 || e.expected != 500 {
+		t.Errorf("%d bytes were handed over, and %d acknowledged", e.count, e.expected)
+	}
+}
+
+func TestAResendIsAnsweredWithATimestampFromBeforeIt(t *testing.T) {
+	for undo, want := range map[bool]uint32{false: 200, true: 20} {
+		e := newWire(1, 0).ends[0]
+		e.undo.on = undo
+		var answer segment
+		for _, in := range []struct{ from, timestamp uint32 }{{0, 10}, {200, 20}, {300, 30}, {100, 200}} {
+			e.handle(time.Second, &segment{seq: e.RecvNext + in.from, ack: e.SendNext, timestamp: in.timestamp, data: make([]byte, 100)}, e.deliver)
+			e.poll(time.Minute, &answer)
+		}
+		if answer.echo != want || answer.ack != e.RecvNext+400 {
+			t.Errorf("with undo %t, the echo is %d and %d bytes are acknowledged", undo, answer.echo, answer.ack-e.RecvNext)
+		}
+	}
+}

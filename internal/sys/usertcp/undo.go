@@ -1,0 +1,45 @@
+package usertcp
+
+// A kernel gives back the window that a loss has cost, if the acknowledgement of its resend echoes a timestamp
+// from before the resend (RFC 3522). That acknowledges nothing that did not arrive, so it passes any check of sequence
+// numbers. It keeps the window whole until skipping begins, and where that is refused. See journal/skipping-holes.md.
+
+// An undoer echoes, for a segment that fills a hole, the timestamp of the one that showed the hole.
+type undoer struct {
+	on    bool
+	holes []stampedHole // in order
+}
+
+type stampedHole struct {
+	end       int64
+	timestamp uint32
+}
+
+// echoFor returns the timestamp to remember of a segment with data, which has yet to be recorded.
+func (m *machine) echoFor(offset int64, s *segment) uint32 {
+	u := &m.undo
+	for len(u.holes) > 0 && u.holes[0].end <= m.expected {
+		u.holes = u.holes[1:]
+	}
+	if !u.on || len(s.data) == 0 {
+		return s.timestamp
+	}
+	highest := m.expected
+	if len(m.runs) > 0 {
+		highest = m.runs[len(m.runs)-1].end
+	}
+	if offset > highest && len(u.holes) < maxRuns {
+		u.holes = append(u.holes, stampedHole{offset, s.timestamp})
+	}
+	if len(u.holes) > 0 && offset < u.holes[0].end {
+		return u.holes[0].timestamp
+	}
+	return s.timestamp
+}
+
+// UndoCuts has the connection answer each resend as if the first copy had only been late.
+func (c *Conn) UndoCuts() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.m.undo.on = true
+}
