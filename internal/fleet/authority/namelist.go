@@ -27,6 +27,9 @@ var (
 	namePattern      = regexp.MustCompile(`^[\pL@]`)
 	rowNumberPattern = regexp.MustCompile(`^\d{1,3}$`)
 
+	// separatorLinePattern is the first line by which a file tells Excel its separator.
+	separatorLinePattern = regexp.MustCompile(`(?i)^("?sep=([,;|:\t])"?[,;\t]*)\r?\n`)
+
 	firstRowPattern = regexp.MustCompile(`(?m)^[ \t]*("[^"]*"|[^#\s])("[^"]*"|.)*`)
 	quotedPattern   = regexp.MustCompile(`"[^"]*"`)
 )
@@ -40,7 +43,10 @@ func ReadNames(r io.Reader) (names []string, heading string, err error) {
 	text := bufio.NewReaderSize(plain, 64<<10)
 	start, _ := text.Peek(text.Size()) // the rows meet any error again
 	rows := csv.NewReader(text)
-	if rows.Comma, err = separatorOf(string(start)); err != nil {
+	if declared := separatorLinePattern.FindSubmatch(start); declared != nil {
+		rows.Comma = rune(declared[2][0])
+		_, _ = text.Discard(len(declared[1])) // it has been read, and its end stays so that lines keep their numbers
+	} else if rows.Comma, err = separatorOf(string(start)); err != nil {
 		return nil, "", err
 	}
 	rows.Comment, rows.FieldsPerRecord, rows.TrimLeadingSpace = '#', -1, rows.Comma != '\t'

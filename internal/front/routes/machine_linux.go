@@ -19,6 +19,8 @@ type machine struct {
 	policies []rule
 	// inContainer says that the machine has no network card, so that any veth may be its way out.
 	inContainer bool
+	// hasMwan3 says that OpenWrt's monitor of uplinks has its routing rules in place.
+	hasMwan3 bool
 }
 
 // A link is one network interface.
@@ -63,6 +65,7 @@ func survey(lans LANs, readRoutes func() (*summary, error)) (layout, error) {
 		routes:      routes,
 		policies:    append(families[0].policies(), families[1].policies()...),
 		inContainer: !slices.ContainsFunc(links, isCard),
+		hasMwan3:    families[0].hasMwan3(),
 	}
 	for _, listed := range links {
 		l := readLink(listed, addrs)

@@ -27,7 +27,7 @@ type layout struct {
 	defaults []defaultWay
 	policies []rule
 
-	// advice tells the owner of links that may be named wrongly. Nothing else depends on it.
+	// advice tells the owner of links that may be named wrongly, and of programs that the kill switch misleads. Nothing else depends on it.
 	advice []string
 }
 
@@ -79,8 +79,14 @@ func plan(lans LANs, m machine) layout {
 			}
 		}
 	}
+	if m.hasMwan3 {
+		l.advice = append(l.advice, mwan3Advice)
+	}
 	return l
 }
+
+const mwan3Advice = "mwan3 is running, and the kill switch refuses its pings. If it tracks an uplink, it will take that for dead and put the LAN offline; " +
+	"remove its track_ip settings, since the client tests each uplink itself"
 
 func (l *layout) addAddresses(k link) {
 	for _, a := range k.addrs {

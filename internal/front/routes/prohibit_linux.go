@@ -32,6 +32,15 @@ func (f family) keepProhibitions() error {
 	return errors.Join(err, addListed(want))
 }
 
+// hasMwan3 looks for the rule by which that program refuses all new traffic once it takes every uplink for dead.
+func (f family) hasMwan3() bool {
+	const itsPriority = 2062
+	rules, _ := f.listRules() // it is only for advice
+	return slices.ContainsFunc(rules, func(r listedRule) bool {
+		return r.number(unix.FRA_PRIORITY) == itsPriority && r.number(unix.FRA_FWMARK) != 0 && r.head.Type == unix.FR_ACT_UNREACHABLE
+	})
+}
+
 func addListed(rules []listedRule) (err error) {
 	for _, rule := range rules {
 		if failed := rule.send(unix.RTM_NEWRULE, unix.NLM_F_CREATE|unix.NLM_F_EXCL); !errors.Is(failed, unix.EEXIST) {

@@ -7,6 +7,7 @@ import (
 	"database/sql/driver"
 	"fmt"
 	"net"
+	"regexp"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -27,12 +28,20 @@ const (
 	// connectLimit is for each of the servers in the URL.
 	connectLimit = 3 * time.Second
 	connections  = 4
+	// ownSchema is made only in a database where another program has a table with one of our names.
+	ownSchema = "larchway"
 
 	// A server that was restarted or replaced has a new start time, and tables that were restored from a dump have new ids.
-	// A crash of one backend changes neither, and loses nothing. The result is null if there are no tables.
-	life = "SELECT pg_postmaster_start_time() || ' ' || to_regclass('notes')::oid"
-	// lock begins a writer's transaction. It insists on a commit that outlives such a crash.
-	lock = `SELECT pg_advisory_xact_lock($1),
+	// A crash of one backend changes neither, and loses nothing. The result is null if there are no tables, or only another program's.
+	life = `SELECT (SELECT pg_postmaster_start_time() || ' ' || attrelid FROM pg_attribute WHERE attrelid = to_regclass('notes') AND attnum > 0
+		GROUP BY attrelid HAVING array_agg(attname::text ORDER BY attnum) = '{name,value}')`
+	// settings begins every transaction. A pooler such as PgBouncer refuses or drops those that a connection would start with.
+	// Without enable_seqscan, a plan that was made for an empty table would be kept as that fills.
+	settings = `SELECT set_config('idle_in_transaction_session_timeout', '` + idleLimit + `', true),
+		set_config('enable_seqscan', 'off', true), set_config('jit', 'off', true),
+		set_config('search_path', '` + ownSchema + `, ' || current_setting('search_path'), true)`
+	// lock is that for a writer. It insists on a commit that outlives such a crash.
+	lock = settings + `, pg_advisory_xact_lock($1),
 		CASE current_setting('synchronous_commit') WHEN 'off' THEN set_config('synchronous_commit', 'local', true) END`
 )
 
@@ -49,10 +58,8 @@ func Attach(db *logdb.DB, url string) error {
 	}
 	config.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsReadWrite
 	config.ConnectTimeout = connectLimit
-	config.RuntimeParams["idle_in_transaction_session_timeout"] = idleLimit
-	config.RuntimeParams["enable_seqscan"] = "off" // or a plan that was made for an empty table would be kept as that fills
-	config.RuntimeParams["jit"] = "off"
-	p := &pool{DB: stdlib.OpenDB(*config, stdlib.OptionResetSession(checkWritable))}
+	p := new(pool)
+	p.DB = stdlib.OpenDB(*config, stdlib.OptionResetSession(checkWritable), stdlib.OptionBeforeConnect(p.configure), stdlib.OptionAfterConnect(p.checkDirect))
 	p.SetMaxOpenConns(connections)
 	p.SetMaxIdleConns(connections)
 	db.UsePool(p)
@@ -72,6 +79,52 @@ func checkWritable(_ context.Context, conn *pgx.Conn) error {
 type pool struct {
 	*sql.DB
 	life atomic.Value // as the last transaction found it
+	// pooled says that a pooler has been met. It may give each transaction another connection, on which nothing is prepared.
+	pooled atomic.Bool
+}
+
+func (p *pool) configure(_ context.Context, config *pgx.ConnConfig) error {
+	if p.pooled.Load() && config.DefaultQueryExecMode == pgx.QueryExecModeCacheStatement {
+		config.DefaultQueryExecMode = pgx.QueryExecModeCacheDescribe
+	}
+	return nil
+}
+
+// checkDirect has a connection made again if it would prepare statements at a pooler. That is known by the process id, which a pooler makes up.
+func (p *pool) checkDirect(ctx context.Context, conn *pgx.Conn) error {
+	if conn.Config().DefaultQueryExecMode != pgx.QueryExecModeCacheStatement {
+		return nil
+	}
+	var process uint32
+	err := conn.QueryRow(ctx, "SELECT pg_backend_pid()", pgx.QueryExecModeSimpleProtocol).Scan(&process)
+	if err == nil && process != conn.PgConn().PID() {
+		p.pooled.Store(true)
+		err = driver.ErrBadConn
+	}
+	if err != nil {
+		conn.Close(ctx)
+	}
+	return err
+}
+
+var createdName = regexp.MustCompile(`CREATE \w+ (\w+)`)
+
+// makeTables puts them in ownSchema if a name is taken.
+func makeTables(ctx context.Context, tx *sql.Tx) error {
+	for _, created := range createdName.FindAllStringSubmatch(logdb.Schema, -1) {
+		var taken bool
+		if err := tx.QueryRowContext(ctx, "SELECT to_regclass($1) IS NOT NULL", created[1]).Scan(&taken); err != nil {
+			return err
+		} else if !taken {
+			continue
+		}
+		if _, err := tx.ExecContext(ctx, "CREATE SCHEMA IF NOT EXISTS "+ownSchema); err != nil {
+			return fmt.Errorf("another program has a table %q, and the schema %q cannot be made for ours: %w", created[1], ownSchema, err)
+		}
+		break
+	}
+	_, err := tx.ExecContext(ctx, strings.NewReplacer("BLOB", "BYTEA", "INTEGER", "BIGINT", " WITHOUT ROWID", "").Replace(logdb.Schema))
+	return err
 }
 
 func (p *pool) Begin(ctx context.Context, readOnly bool) (_ *sql.Tx, _ string, err error) {
@@ -83,7 +136,9 @@ func (p *pool) Begin(ctx context.Context, readOnly bool) (_ *sql.Tx, _ string, e
 	if err != nil {
 		return nil, "", err
 	}
-	if !readOnly {
+	if readOnly {
+		_, err = tx.ExecContext(ctx, settings)
+	} else {
 		_, err = tx.ExecContext(ctx, lock, int64(writersLock))
 	}
 	var found sql.NullString
@@ -91,7 +146,7 @@ func (p *pool) Begin(ctx context.Context, readOnly bool) (_ *sql.Tx, _ string, e
 		err = tx.QueryRowContext(ctx, life).Scan(&found)
 	}
 	if err == nil && !found.Valid && !readOnly {
-		if _, err = tx.ExecContext(ctx, strings.NewReplacer("BLOB", "BYTEA", "INTEGER", "BIGINT", " WITHOUT ROWID", "").Replace(logdb.Schema)); err == nil {
+		if err = makeTables(ctx, tx); err == nil {
 			err = tx.QueryRowContext(ctx, life).Scan(&found)
 		}
 	}

@@ -4,6 +4,7 @@ package accounts
 
 import (
 	"fmt"
+	"net/http"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -19,6 +20,7 @@ import (
 	"larchway.example/larchway/internal/fleet/logdb/postgres"
 	"larchway.example/larchway/internal/lab/shop"
 	"larchway.example/larchway/internal/lab/testbed"
+	"larchway.example/larchway/internal/lab/testbed/bedtest"
 )
 
 // postgresPrograms returns where Debian installs them.
@@ -188,5 +190,58 @@ func TestADumpOfDataAloneIsNoticedByEveryInstance(t *testing.T) {
 			t.Errorf("instance %d answered a sale with %d, and after the restore the same name got %d", seller, first, second)
 		}
 		testkit.Check(t, instances[0].Signal(syscall.SIGCONT))
+	}
+}
+
+// pooler starts PgBouncer before the server, and returns the URL that leads through it.
+func (s *server) pooler(mode string) string {
+	addr, dir := s.r.bed.OriginHost.Endpoint(6432), filepath.Dir(s.data)
+	settings := fmt.Sprintf("[databases]\npostgres = host=%v port=%d\n[pgbouncer]\nlisten_addr = %v\nlisten_port = %d\nunix_socket_dir =\n"+
+		"auth_type = trust\nauth_file = users\npool_mode = %s\nserver_round_robin = 1\n", s.addr.Addr(), s.addr.Port(), addr.Addr(), addr.Port(), mode)
+	testkit.Check(s.r, os.WriteFile(filepath.Join(dir, "users"), []byte(`"shop" ""`), 0o644))
+	testkit.Check(s.r, os.WriteFile(filepath.Join(dir, "pooler.ini"), []byte(settings), 0o644))
+	cmd := exec.Command("pgbouncer", "pooler.ini")
+	cmd.Dir, cmd.SysProcAttr = dir, &syscall.SysProcAttr{Credential: s.as}
+	s.r.Cleanup(testkit.Must(testbed.Spawn(s.r.bed.Dir, "pgbouncer", cmd)).Kill)
+	url := urlOf(&server{addr: addr})
+	s.r.await("PgBouncer to start", func() bool { return s.command("psql", "-XAtc", "SELECT 1", url).Run() == nil })
+	return url
+}
+
+func TestTheServiceSharesADatabaseBehindAPooler(t *testing.T) {
+	testkit.Slow(t)
+	postgresPrograms(t)
+	bedtest.Need(t, "pgbouncer")
+	for _, mode := range []string{"session", "transaction"} {
+		t.Run(mode, func(t *testing.T) {
+			r := newRig(t)
+			s := r.newServer()
+			s.wipe()
+			s.start()
+			r.newServer().follow(s)
+			s.query("CREATE TABLE notes (id serial, body text); INSERT INTO notes (body) VALUES ('paid')")
+			url, key := s.pooler(mode), r.newKey("shop", "1d")
+			r.serve(key, "--database", url)
+			r.serve(key, "--database", url)
+			r.ok("POST /api/user", shop.Fields{"username": "ada"})
+			for i := range 50 {
+				if status := r.once("POST", "/api/user", fmt.Sprintf(`{"username": "u%d"}`, i)); status != http.StatusOK {
+					t.Fatalf("sale %d got %d", i, status)
+				}
+			}
+
+			var db logdb.DB
+			testkit.Check(t, postgres.Attach(&db, url))
+			defer db.Pool.Close()
+			paused, _, err := db.Pool.Begin(t.Context(), false)
+			testkit.Check(t, err)
+			r.ok("POST /api/user", shop.Fields{"username": "bob"})
+			if paused.Commit() == nil {
+				t.Error("a paused writer kept its lock")
+			}
+			if got := s.query("SELECT body FROM notes"); got != "paid" {
+				t.Errorf("the shop's own table has %q", got)
+			}
+		})
 	}
 }
