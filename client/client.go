@@ -163,7 +163,7 @@ func NewContext(ctx context.Context, config Config) (*Client, error) {
 	if pasted, _ := fleet.ParsePasted(config.Invite); pasted.Address != nil { // it has been read before
 		c.invites[pasted.String()] = true
 	}
-	start := pilot.Config{SaveData: config.SaveData, Standby: config.Uplinks != UplinksPreferred, Both: config.Uplinks == UplinksBoth, Invite: invite, Pool: c.pool}
+	start := pilot.Config{SaveData: config.SaveData, Standby: config.Uplinks != UplinksPreferred, Both: config.Uplinks == UplinksBoth, Invite: invite, Pool: c.pool, Client: release()}
 	rand.Read(start.Seed[:])
 	if config.StateDir != "" {
 		if err := c.openStore(&start); err != nil {

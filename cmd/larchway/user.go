@@ -20,7 +20,7 @@ import (
 func init() {
 	root.AddCommand(newGroup("user", "Issue, change and revoke a network's accounts",
 		userAddCommand(), userBulkCommand(), userInviteCommand(), userReinviteCommand(), userListCommand(),
-		userUsageCommand(), userRelaysCommand(), userSetCommand(), userSuspendCommand(), userResumeCommand(), userResetCommand(),
+		userShowCommand(), userUsageCommand(), userRelaysCommand(), userSetCommand(), userSuspendCommand(), userResumeCommand(), userResetCommand(),
 		userReplaceLinkCommand(), userRevokeCommand()))
 }
 

@@ -31,6 +31,7 @@ import (
 	"larchway.example/larchway/internal/exit/mesh"
 	"larchway.example/larchway/internal/fleet/gossip"
 	"larchway.example/larchway/internal/fleet/nodefile"
+	"larchway.example/larchway/internal/fleet/visits"
 	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/metrics"
 	"larchway.example/larchway/internal/session"
@@ -73,6 +74,7 @@ type Exit struct {
 	settings settings
 	family   family
 	stats    stats
+	visits   visits.Book
 	shares   share.Registry
 	senders  []sender    // by worker
 	spares   chan Outbox // for packets outside a turn
@@ -209,7 +211,7 @@ func (x *Exit) listen() (err error) {
 	x.env.Egress = systemEgress{x.egress}
 	x.startHidden()
 	x.fleet, err = gossip.Start(gossip.Config{
-		Node: node, StateDir: x.cfg.StateDir, Log: x.log, Load: x.load, Board: &x.advisor.board,
+		Node: node, StateDir: x.cfg.StateDir, Log: x.log, Load: x.load, Board: &x.advisor.board, Visits: x.reportVisits,
 		Shares: &x.shares, Process: x.cfg.Process, Returned: x.egress.RecallPorts, UsedPorts: x.egress.UsedPorts,
 	})
 	if err != nil {

@@ -259,6 +259,7 @@ func (x *Exit) answer(h openedHello, overloaded bool) {
 		o = &offer{h.request.Hello, account, w.Ticket, advised}
 	}
 	x.stats.verdicts[w.Verdict].Add(1)
+	x.noteHello(&h.request.Hello, account.ID, &w)
 	for range x.bindings.answered(x.now(), h.binding, accounts.Holder(account.ID), packet, keys, o) {
 		x.send(h.binding.route, packet)
 	}

@@ -20,6 +20,7 @@ type live struct {
 	account    fleet.Account
 	use        *accounts.Use
 	credential uint64 // of the token that account is from
+	client     string // as its Hello said
 	newToken   []byte // a NoteToken that has yet to be read
 	core       *session.Session
 	opened     session.Time
@@ -63,7 +64,7 @@ type live struct {
 func (x *Exit) open(now session.Time, e *entry, o *offer) {
 	rate := int64(o.account.RateKbit) * 1000 / 8
 	s := &live{
-		entry: e, exit: x, account: o.account, opened: now, openedOn: time.Now(),
+		entry: e, exit: x, account: o.account, client: o.hello.Client, opened: now, openedOn: time.Now(),
 		socketsAt: session.Never, closeAt: session.Never, steadyUntil: session.Never, leaving: leaving{next: session.Never},
 		core: session.New(now, session.Config{
 			Role: session.Exit, Pool: x.memory.loans, Seed: x.random.Uint64(),
@@ -203,6 +204,7 @@ func (s *live) teardown() {
 	for len(s.paths) > 0 {
 		s.dropPath(s.paths[0].path)
 	}
+	s.exit.visits.Heard(s.account.ID, s.lastHeard())
 	s.exit.loop.Stop(&s.task)
 	s.core.Close()
 	s.live = nil

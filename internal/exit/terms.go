@@ -88,6 +88,7 @@ func (s *live) checkAccount(now session.Time) bool {
 		return called || s.device.calling() || warning != old
 	}
 	s.told.revoked, s.closeAt = true, min(s.closeAt, now+revokedLinger)
+	s.exit.noteRefusal(s.account.ID, &w)
 	s.told.refusal = session.ReasonForRefusal(w.EndsAccount())
 	s.reseat()
 	switch {

@@ -15,6 +15,9 @@ const Version = 2
 // MaxToken is the longest account token that a Hello carries, and the longest proof.
 const MaxToken = 400
 
+// MaxClient bounds a Hello's Client.
+const MaxClient = 48
+
 var (
 	// ErrMalformed reports a message that does not parse.
 	ErrMalformed = errors.New("join: malformed message")
@@ -110,6 +113,7 @@ type Hello struct {
 
 	Ballot []byte // how its disguises have fared; see package advice
 	Place  Place
+	Client string // its release and system, of which MaxClient bytes are sent; empty for Resume
 }
 
 // JoinEpoch returns the epoch to which an accepted Hello's join belongs.
@@ -145,6 +149,7 @@ func (h *Hello) marshal() ([]byte, error) {
 	addRun(&b, h.FirstStandby)
 	addField(&b, h.Ballot)
 	addPlace(&b, h.Place)
+	addField(&b, []byte(h.Client[:min(len(h.Client), MaxClient)]))
 	return b.Bytes()
 }
 
@@ -175,6 +180,10 @@ func parseHello(p []byte) (Hello, error) {
 	h.FirstStandby = readRun(&s)
 	if readField(&s, &h.Ballot) { // an earlier release has zeros here, or nothing
 		h.Place = readPlace(&s)
+	}
+	var client []byte
+	if readField(&s, &client) {
+		h.Client = string(client[:min(len(client), MaxClient)])
 	}
 	return h, nil
 }

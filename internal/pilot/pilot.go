@@ -54,6 +54,8 @@ type Config struct {
 	Gate   dial.Gate
 	Memory Memory // from an earlier run, or zero
 	Pool   *budget.Pool
+	// Client names the release and the system to exits. It may be empty.
+	Client string
 	// Seed must be secret and random outside tests, since session ids come from it.
 	Seed [32]byte
 	// SaveData has the client leave a trickle of traffic to one carrier, and not watch the others.
@@ -153,7 +155,7 @@ func New(now Time, c Config) *Pilot {
 	p.pool = pool.New(now, dial.NewBudget(now, c.Gate, func() { p.outputs.Push(Output{Kind: SaveGate}) }), owner{p}, p.rng)
 	p.history = dialer.NewHistory(c.Memory.Record.Shifted(now), p.rng.Uint64())
 	p.joins = joiner.NewTable(host{p})
-	p.sessions = failover.New(now, failover.Config{Host: host{p}, Directory: p.dir, Joins: p.joins, Pool: c.Pool, Random: p.rng})
+	p.sessions = failover.New(now, failover.Config{Host: host{p}, Directory: p.dir, Joins: p.joins, Pool: c.Pool, Random: p.rng, Client: c.Client})
 	return p
 }
 

@@ -3,6 +3,7 @@ package service
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"larchway.example/larchway/internal/fleet"
@@ -10,6 +11,7 @@ import (
 	"larchway.example/larchway/internal/fleet/directory"
 	"larchway.example/larchway/internal/fleet/logdb"
 	"larchway.example/larchway/internal/fleet/usage"
+	"larchway.example/larchway/internal/fleet/visits"
 )
 
 // These serve customers. Unlike Do they take no lease and wait for no writer, so what a command has changed shows a round later.
@@ -50,4 +52,27 @@ func (s *Service) Use(ctx context.Context, id fleet.AccountID) (_ usage.Sum, kno
 	sums, _ := storeOnce(ctx, st.exits, directory.Store{Writer: s.writer(st), Ask: []fleet.AccountID{id}}, true) // an error leaves the sum out
 	sum, known := sums[id]
 	return sum.Sum, known
+}
+
+// visitsWait keeps one slow exit from holding up what the others have seen.
+const visitsWait = 2 * time.Second
+
+// Visits returns what the exits have seen of an account, and how many of them did not say.
+func (s *Service) Visits(ctx context.Context, id fleet.AccountID) (all visits.Report, missed int) {
+	ctx, cancel := context.WithTimeout(ctx, visitsWait)
+	defer cancel()
+	exits := s.Exits()
+	reports, errs := make([]visits.Report, len(exits)), make([]error, len(exits))
+	var calls sync.WaitGroup
+	for i, e := range exits {
+		calls.Go(func() { reports[i], errs[i] = e.Visits(ctx, id) })
+	}
+	calls.Wait()
+	for i, report := range reports {
+		all.Merge(report)
+		if errs[i] != nil {
+			missed++
+		}
+	}
+	return all, missed
 }

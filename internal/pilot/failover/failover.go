@@ -79,6 +79,7 @@ type Config struct {
 	Joins     *joiner.Table
 	Pool      *budget.Pool
 	Random    *rand.Rand // secret, since sessions' keys come from it
+	Client    string     // as in a Hello
 }
 
 // A Manager holds a client's sessions: one as a rule, and more while exits drain.
@@ -88,6 +89,8 @@ type Manager struct {
 	joins *joiner.Table
 	pool  *budget.Pool
 	rng   *rand.Rand
+
+	client string
 
 	sessions []*Session // the last takes new streams
 	answers  answers
@@ -108,7 +111,7 @@ type Manager struct {
 
 // New returns a Manager that is about to start a session.
 func New(now Time, c Config) *Manager {
-	m := &Manager{host: c.Host, dir: c.Directory, joins: c.Joins, pool: c.Pool, rng: c.Random}
+	m := &Manager{host: c.Host, dir: c.Directory, joins: c.Joins, pool: c.Pool, rng: c.Random, client: c.Client}
 	m.add(now, m.dir.FirstChoices(), false)
 	return m
 }

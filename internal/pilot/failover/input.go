@@ -30,6 +30,9 @@ func (s owner) Hello(exit uint16, intent join.Intent) ([32]byte, join.Hello, boo
 		h.FinalsFrom = s.search.candidate(exit).finalsFrom()
 	}
 	h.WasRefused = intent == join.Start && s.m.refusal != ""
+	if intent != join.Resume {
+		h.Client = s.m.client
+	}
 	h.Ballot, h.Place = s.m.host.Ballot(), s.placeIn(intent)
 	key, ok := s.m.dir.Key(exit)
 	return key, h, ok

@@ -62,6 +62,7 @@ func (s *server) routes() map[string]func(*call) (any, error) {
 		"GET /api/users/expired":               s.listExpired,
 		"DELETE /api/users/expired":            s.removeExpired,
 		"GET /api/user/{username}/usage":       s.usage,
+		"GET /api/user/{username}/contact":     s.contact,
 		"PUT /api/user/{username}/set-owner":   s.setOwner,
 		"GET /api/inbounds":                    listInbounds,
 		"GET /api/system":                      s.system,

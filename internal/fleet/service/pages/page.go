@@ -40,6 +40,7 @@ type view struct {
 
 	State   string // the key of its headline
 	Refused bool
+	AtLimit bool     // a device has lately been turned away
 	Left    []string // of data and days, as far as they are limited
 
 	Address  string
@@ -56,6 +57,7 @@ func languageOf(r *http.Request) *texts.Language {
 func (s *Server) servePage(w http.ResponseWriter, r *http.Request, account service.Snapshot) {
 	v := view{Language: languageOf(r), Pages: account.Registrar.Pages(), Languages: texts.Languages()}
 	v.describe(account.User, s.describe(r.Context(), account))
+	v.AtLimit = !v.Refused && s.wasAtLimit(r.Context(), account.User)
 	if link := s.reply(r.Context(), account).Link; link != "" {
 		v.Address, v.Link = api.AddressOf(r, account.Registrar, account.User.Account), template.URL(link)
 		if png, err := qrcode.Encode(v.Address, qrcode.Medium, -8); err == nil { // 8 pixels a module
@@ -86,6 +88,21 @@ func (s *Server) describe(ctx context.Context, account service.Snapshot) *api.Us
 		u.WithUse(sum, false)
 	}
 	return u
+}
+
+// lately is how long the page tells of a device that was turned away.
+const lately = 15 * time.Minute
+
+func (s *Server) wasAtLimit(ctx context.Context, u authority.User) bool {
+	if u.Devices == 0 && u.MaxSessions == 0 {
+		return false
+	}
+	answer, _, _ := s.asking.Do("visits of "+u.ID.String(), func() (any, error) {
+		report, _ := s.Service.Visits(context.WithoutCancel(ctx), u.ID) // the exits that answer will do
+		last := report.LastRefusal
+		return last != nil && last.AtLimit && time.Since(last.At) < lately, nil
+	})
+	return answer.(bool)
 }
 
 func (v *view) describe(account authority.User, u *api.User) {
