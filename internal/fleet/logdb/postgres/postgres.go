@@ -96,7 +96,7 @@ func (p *pool) checkDirect(ctx context.Context, conn *pgx.Conn) error {
 		return nil
 	}
 	var process uint32
-	err := conn.QueryRow(ctx, "SELECT pg_backend_pid()", pgx.QueryExecModeSimpleProtocol).Scan(&process)
+	err := conn.QueryRow(ctx, "SELECT pg_backend_pid()", pgx.QueryExecModeExec).Scan(&process)
 	if err == nil && process != conn.PgConn().PID() {
 		p.pooled.Store(true)
 		err = driver.ErrBadConn
