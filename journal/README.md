@@ -150,6 +150,7 @@ An entry is *current* if no later one overturns its decision or finding. Otherwi
 | [Relays that move](relays-that-move.md) | Leaving a burned address with the authority offline | Current |
 | [Mirrors](mirror.md) | Finding relays through a server that nobody trusts | Partly replaced by [Giving out cells](giving-out-cells.md) |
 | [The short address](the-short-address.md) | One secret URL as an account's page, invite and mirror | Current |
+| [Why a user cannot connect](why-a-user-cannot-connect.md) | Where an account's last contact and refusal are kept | Current |
 | [Cells](cells.md) | Who is told which address, when the censor holds a thousand accounts | Partly replaced by [What the cells missed](what-the-cells-missed.md) and [Cells that were merged too early](unfinished-tests.md) |
 | [Giving out cells](giving-out-cells.md) | Sealed addresses, and telling a mass burn from an outage, a crash, a freeze or a lie | Partly replaced by [What the cells missed](what-the-cells-missed.md) |
 | [What the cells missed](what-the-cells-missed.md) | Burns that the service did not see, upgrades, sessions that expired, and a censor that sleeps for months | Partly replaced by [Cells that were merged too early](unfinished-tests.md) |
@@ -593,6 +594,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [The accounts service called itself healthy on a full disk](bugs/a-healthy-service-on-a-full-disk.md)
 - [A deleted name went back to its former holder](bugs/a-name-returns-to-its-former-holder.md)
 - [A paused reader lost confirmed bytes, or took a cut for an end](bugs/a-paused-reader-with-a-heartbeat.md)
+- [A shared database, and a pooler](bugs/a-shared-database-and-a-pooler.md)
 - [A link that was replaced still read the mirror](bugs/a-replaced-link-reads-the-mirror.md)
 - [A revoked account's file stays in the mirror](bugs/a-revoked-file-that-stays-in-the-mirror.md)
 - [`node bulk` under sudo leaves deploy.sh to root](bugs/a-script-that-sudo-keeps.md)
