@@ -1,6 +1,10 @@
 package carrier
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"larchway.example/larchway/internal/base/steer"
+)
 
 const (
 	// MaxDatagram is the largest UDP payload on a client's link: what a
@@ -45,6 +49,9 @@ const (
 	Overdue
 	// MoreFiller follows a Pong that had no room for all the filler that its Ping asked for.
 	MoreFiller
+	// Report never travels on a carrier. A relay's tls carrier gives it to its handler, alone, for
+	// Message.Exit. Its payload is the first byte of a join's packets, and a steer.Report on them.
+	Report
 
 	// Control is a carrier's own signalling, and never reaches a handler.
 	Control Type = 0
@@ -58,6 +65,7 @@ const (
 // once, and not always in order.
 type Message struct {
 	Type    Type
+	Care    steer.Care // that an exit asks of its relay, which does not send it on
 	Exit    uint16
 	Payload []byte
 }
@@ -94,7 +102,7 @@ func ParseMessage(b []byte) (m Message, ok bool) {
 	if len(b) < HeaderSize || len(b) > MaxMessage {
 		return Message{}, false
 	}
-	m = Message{Type(b[0] &^ paddedBit), binary.BigEndian.Uint16(b[1:]), b[HeaderSize:]}
+	m = Message{Type: Type(b[0] &^ paddedBit), Exit: binary.BigEndian.Uint16(b[1:]), Payload: b[HeaderSize:]}
 	if b[0]&paddedBit != 0 {
 		pad := int(b[len(b)-1])
 		if pad == 0 || pad > len(m.Payload) {

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 
 	"larchway.example/larchway/internal/base/dest"
+	"larchway.example/larchway/internal/base/steer"
 	"larchway.example/larchway/internal/exit/egress"
 	"larchway.example/larchway/internal/exit/mesh"
 	"larchway.example/larchway/internal/fleet"
@@ -85,6 +86,8 @@ type Association interface {
 type Outbox interface {
 	Begin()
 	Add(to trunk.Route, packet []byte) // does not keep packet
+	// AddWith is Add for a packet that needs some care of its relay.
+	AddWith(care steer.Care, to trunk.Route, packet []byte)
 	// Buffer returns room for the next AddPlain's plaintext, which saves a copy.
 	Buffer() []byte
 	// AddPlain adds the packet that keys make of a plaintext, which it does not keep.
@@ -113,6 +116,10 @@ func (o *trunkOutbox) Begin()                            { o.batch = o.listener.
 func (o *trunkOutbox) Add(to trunk.Route, packet []byte) { o.batch.Add(to, packet) }
 
 func (o *trunkOutbox) Buffer() []byte { return o.batch.Buffer() }
+
+func (o *trunkOutbox) AddWith(care steer.Care, to trunk.Route, packet []byte) {
+	o.batch.AddWith(care, to, packet)
+}
 
 func (o *trunkOutbox) AddPlain(to trunk.Route, keys trunk.Sealer, number uint64, plaintext []byte) {
 	o.batch.AddPlain(to, keys, number, plaintext)

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"larchway.example/larchway/internal/base/steer"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/standby"
@@ -105,7 +106,7 @@ func (o *older) Handle(kind upgrade.Kind, body []byte) error {
 func (x *Exit) sendOn(packets []trunk.Packet) {
 	out := x.trunks.Batch()
 	for _, p := range packets {
-		out.Add(p.Route, p.Data)
+		out.AddWith(steer.Care(p.Label), p.Route, p.Data)
 	}
 	out.Send()
 }

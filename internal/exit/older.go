@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/base/ctxtime"
+	"larchway.example/larchway/internal/base/steer"
 	"larchway.example/larchway/internal/exit/mesh"
 	"larchway.example/larchway/internal/fleet/usage"
 	"larchway.example/larchway/internal/join"
@@ -257,8 +258,10 @@ type headOutbox struct {
 
 func (o *headOutbox) Begin() { o.frame = o.frame[:0] }
 
-func (o *headOutbox) Add(to trunk.Route, packet []byte) {
-	o.frame = appendPackets(o.frame, trunk.Packet{Route: to, Data: packet})
+func (o *headOutbox) Add(to trunk.Route, packet []byte) { o.AddWith(steer.Governed, to, packet) }
+
+func (o *headOutbox) AddWith(care steer.Care, to trunk.Route, packet []byte) {
+	o.frame = appendPackets(o.frame, trunk.Packet{Route: to, Label: uint32(care), Data: packet})
 }
 
 func (o *headOutbox) Buffer() []byte { return o.plain[:] }

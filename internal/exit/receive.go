@@ -21,10 +21,12 @@ func (x receiver) Received(batch []trunk.Packet) {
 	for len(batch) > 0 {
 		first, n := batch[0], 1
 		switch kind, slot, ok := join.Peek(first.Data); {
+		case ok && first.Label == trunk.ReportLabel:
+			x.onReport(first, slot)
 		case ok && kind == join.TypeHello:
 			x.onHello(first, slot)
 		case ok && kind == join.TypeData:
-			for n < len(batch) && batch[n].Route == first.Route && bytes.HasPrefix(batch[n].Data, first.Data[:1]) {
+			for n < len(batch) && batch[n].Route == first.Route && batch[n].Label != trunk.ReportLabel && bytes.HasPrefix(batch[n].Data, first.Data[:1]) {
 				n++
 			}
 			x.onData(batch[:n], slot)

@@ -3,6 +3,8 @@ package exit
 import (
 	"time"
 
+	"larchway.example/larchway/internal/base/steer"
+	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/sys/loop"
 	"larchway.example/larchway/internal/sys/prefetch"
@@ -104,6 +106,7 @@ type sender struct {
 	out     Outbox
 	begun   bool
 	packets uint64
+	sealed  [join.MaxPacket]byte
 }
 
 func (s *live) transmit(now session.Time, to *sender) {
@@ -117,9 +120,15 @@ func (s *live) transmit(now session.Time, to *sender) {
 		if !ok {
 			return
 		}
-		if b := s.binding(p.Path); b != nil {
+		b := s.binding(p.Path)
+		if b == nil {
+			continue
+		}
+		to.packets++
+		if p.Care == steer.Governed {
 			to.out.AddPlain(b.route, b.keys, p.Number, plaintext[:p.Len])
-			to.packets++
+		} else {
+			to.out.AddWith(p.Care, b.route, b.keys.Seal(to.sealed[:0], p.Number, plaintext[:p.Len]))
 		}
 	}
 }

@@ -29,7 +29,7 @@ import (
 //
 // older.go is an older process's side and head.go the head's. This is what they say.
 const (
-	kindPackets      = upgrade.FirstKind + iota // either way: join packets
+	kindPackets      = upgrade.FirstKind + iota // either way: join packets; towards the relays, the label is the care
 	kindNotices                                 // either way: the trunks' notices, in the same form
 	kindPeer                                    // either way: an exit's id (2), and a standby.Message to or from it
 	kindDigests                                 // either way: of the sender's ledger

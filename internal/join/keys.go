@@ -38,6 +38,14 @@ func (k *Keys) Seal(dst []byte, number uint64, plaintext []byte) []byte {
 	return k.sealer.Seal(dst, number, dst[len(dst)-HeaderSize:], plaintext)
 }
 
+// PeekNumber returns the low 32 bits of a Data packet's number, which anyone can read.
+func PeekNumber(packet []byte) (low uint32, ok bool) {
+	if kind, _, _ := Peek(packet); kind != TypeData || len(packet) < Overhead {
+		return 0, false
+	}
+	return binary.BigEndian.Uint32(packet[1:]), true
+}
+
 // Open appends the plaintext of a Data packet to dst, and returns it with the
 // packet's number. It opens each packet at most once. To open in place, pass
 // packet[HeaderSize:HeaderSize] as dst; a refused packet may then be overwritten.

@@ -57,7 +57,7 @@ func (e *entrance) Ended(id carrier.ID) {
 
 // Received implements carrier.ServerHandler.
 func (e *entrance) Received(batch []carrier.Envelope) {
-	if server := e.server.Load(); server != nil {
+	if server := e.server.Load(); server != nil && !e.forwarder.Load().passReport(batch) {
 		e.witness(func(w *advice.Witnesses) { count(w, batch, w.Received) })
 		e.forwarder.Load().receive(server, batch)
 	}

@@ -146,7 +146,7 @@ func (f *forwarder) release(id carrier.ID, at *entrance) {
 
 // Received implements carrier.ServerHandler.
 func (f *forwarder) Received(batch []carrier.Envelope) {
-	if server := f.server.Load(); server != nil {
+	if server := f.server.Load(); server != nil && !f.passReport(batch) {
 		f.evidence.with(func(t *advice.Tally) { count(t, batch, t.Received) })
 		f.receive(*server, batch)
 	}

@@ -37,7 +37,7 @@ func (s *Session) align(p *path, packet dated) bool {
 		a.overtakenAt = s.now
 	}
 	for _, o := range s.paths {
-		if !a.aligned && o.alignment.aligned && o.uplink == p.uplink && !o.closed && o.reported != Abandoned {
+		if !a.aligned && o.alignment.aligned && o.SelfPaced == p.SelfPaced && o.uplink == p.uplink && !o.closed && o.reported != Abandoned {
 			first = false
 			p.alignWith(o)
 		}
@@ -49,15 +49,15 @@ func (s *Session) align(p *path, packet dated) bool {
 // alignWith gives p the other's queue, as far as their latest packets can be compared.
 func (p *path) alignWith(o *path) {
 	a, b := p.alignment.latest, o.alignment.latest
-	apart, queue := a.sent-b.sent, o.delay.QueueOf(b.sent, b.arrival)
-	if apart.Abs() > max(alignWithin, queue/2) || !p.delay.Measured() {
+	apart, queue := a.sent-b.sent, o.linkDelay().QueueOf(b.sent, b.arrival)
+	if apart.Abs() > max(alignWithin, queue/2) || !p.linkDelay().Measured() {
 		return
 	}
-	hidden := queue - p.delay.QueueOf(a.sent, a.arrival) - 2*o.delay.Noise - apart.Abs()/4
+	hidden := queue - p.linkDelay().QueueOf(a.sent, a.arrival) - 2*o.linkDelay().Noise - apart.Abs()/4
 	// If the other is that much slower, the queue is its own.
 	slower := apart - time.Duration(int32(a.arrival-b.arrival))*time.Microsecond
 	if hidden > alignWithin/20 && slower < queue/2 {
-		p.delay.Lower(hidden)
+		p.linkDelay().Lower(hidden)
 	}
 	p.alignment.aligned, p.alignment.waited = apart.Abs() < alignWithin/5, alignPatience
 }

@@ -86,6 +86,9 @@ func (s *Session) nextSkip(after uint64) uint64 { return after + 64 + s.random.U
 func (s *Session) record(p *path, d *draft) uint64 {
 	if p.next == p.skipAt {
 		p.sent.Push(sentPacket{Stamp: rate.Stamp{At: s.now}, fate: skipped})
+		if p.feed != nil {
+			p.feed.remember(fedPacket{Stamp: rate.Stamp{At: s.now}}, 0)
+		}
 		p.next++
 		p.skipAt = s.nextSkip(p.next)
 	}
@@ -219,7 +222,7 @@ func (s *Session) settle(p *path) {
 			break
 		}
 		if e.asks {
-			p.sender.timedOut(p, e)
+			p.sender.timedOut(s, p, e)
 		}
 		s.presumeLost(p, e)
 	}

@@ -35,6 +35,9 @@ func (s *Session) budget(p *path) time.Duration {
 // fits reports whether an Ordered path's window lets one more packet onto it. Urgent
 // packets may go a little over, so that bulk never shuts them out.
 func (s *Session) fits(p *path, urgent bool) bool {
+	if p.steered() {
+		return p.hasRoom()
+	}
 	window := p.pipe.room()
 	if urgent && !s.slowPipe(p) {
 		window += window / 2
@@ -73,7 +76,7 @@ func (s *Session) slowPipe(p *path) bool {
 
 // pace returns the bytes a second that the paths in use are known to take.
 func (s *Session) pace() (pace float64) {
-	if !s.turns.ordered {
+	if !s.turns.ordered || s.turns.steered {
 		return s.control.Pace(s.now)
 	}
 	for _, p := range s.paths {

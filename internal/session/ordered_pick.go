@@ -83,6 +83,11 @@ func (s *Session) pickPipe(usable []*path, kind work, l lane, next *Stream) (p *
 	if len(express) == 0 {
 		return nil, false
 	}
+	if s.turns.steered && b == nil {
+		if p = s.emptiest(express); s.repeats(p) {
+			return p, false
+		}
+	}
 	p = slices.MinFunc(express, func(x, y *path) int {
 		return cmp.Or(cmp.Compare(b.symbolsOn(x), b.symbolsOn(y)), cmp.Compare(s.held(x), s.held(y)))
 	})
@@ -118,11 +123,16 @@ func (s *Session) bulkPipe(usable []*path, next *Stream) (best *path) {
 	switch {
 	case s.now >= s.pipes.reservedTo:
 	case len(open) > 1:
-		slices.SortFunc(open, func(a, b *path) int { return cmp.Compare(a.bulkRank(), b.bulkRank()) })
-		// A kernel's TCP may not keep up with the pages on one path.
-		if len(open) > 2 && next.class() < bulkClass && s.turns.classes[1].Len() > maxCopiedBacklog {
-			open = open[:2]
-		} else {
+		slices.SortFunc(open, func(a, b *path) int {
+			return cmp.Or(cmp.Compare(s.bulkTier(a, usable), s.bulkTier(b, usable)), cmp.Compare(a.bulkRank(), b.bulkRank()))
+		})
+		page := len(open) > 2 && next.class() < bulkClass
+		switch {
+		case page && s.turns.steered && s.tier(open[2], usable) < lastTier:
+			open = open[1:2] // where it waits for none of a download's holes
+		case page && !s.turns.steered && s.turns.classes[1].Len() > maxCopiedBacklog:
+			open = open[:2] // a kernel's TCP may not keep up with the pages on one path
+		default:
 			open = open[:1]
 		}
 	case len(open) == 1 && (s.lonePipe() == nil || s.now < open[0].pipe.firstAt+siblingWait) && open[0].inflight > lastPipeBulk:
@@ -130,7 +140,7 @@ func (s *Session) bulkPipe(usable []*path, next *Stream) (best *path) {
 	}
 	// Their carriers share the link as equals, so long transfers must make room for short flights that back up.
 	yield := next.class() > 1 && s.now < s.pipes.reservedTo &&
-		slices.ContainsFunc(usable, func(p *path) bool { return !p.carriesBulk() && p.inflight > p.pipe.window.Bytes() })
+		slices.ContainsFunc(usable, func(p *path) bool { return !p.steered() && !p.carriesBulk() && p.inflight > p.pipe.window.Bytes() })
 	for _, p := range open {
 		if s.fits(p, urgent) && s.drains(p, backlogSpan/2) && (!yield || p.inflight <= p.pipe.room()/2) && (best == nil || p.share.pass < best.share.pass) {
 			best = p
@@ -140,7 +150,7 @@ func (s *Session) bulkPipe(usable []*path, next *Stream) (best *path) {
 }
 
 func (p *path) bulkRank() uint64 {
-	if p.pipe.window.Small() {
+	if p.pipe.window.Small() && !p.steered() {
 		return 1<<32 + uint64(p.id)
 	}
 	return uint64(p.id)
@@ -179,7 +189,7 @@ func (s *Session) expressPipes(usable, list []*path, l lane) []*path {
 			}
 		}
 	}
-	if len(list) == 0 || !s.copying() {
+	if len(list) == 0 || !s.copying() || s.repeats(list[0]) {
 		return list
 	}
 	for _, p := range s.paths {
@@ -201,7 +211,7 @@ func (s *Session) shortRoom(p *path) int {
 // other packet on it would risk a hole.
 func (s *Session) callPipe(usable []*path) *path {
 	n := len(usable)
-	if n < 3 || s.now >= s.pipes.callTo || usable[n-1].pipe.reorders {
+	if n < 3 || s.turns.steered || s.now >= s.pipes.callTo || usable[n-1].pipe.reorders {
 		return nil
 	}
 	if late := usable[n-2].pipe.late; late.Value <= oftenLate && late.Weight >= calmPackets/2 {

@@ -14,10 +14,16 @@ type pipeSender struct{}
 
 func (pipeSender) choose(s *Session, usable []*path, next payload) choice {
 	p, protect := s.pickPipe(usable, next.work, next.lane, next.stream)
+	if p != nil && p.steered() {
+		return s.paceSteered(p, next, protect)
+	}
 	return choice{path: p, protect: protect}
 }
 
-func (pipeSender) ready(s *Session, p *path, _ time.Duration) bool {
+func (pipeSender) ready(s *Session, p *path, ahead time.Duration) bool {
+	if p.steered() && s.turns.ordered && !s.allFreeze {
+		return uplinkSender{}.ready(s, p, ahead)
+	}
 	return !s.allFreeze || p.inflight < allowanceWindow // a receipt will make room
 }
 
@@ -35,10 +41,16 @@ func (pipeSender) sent(s *Session, p *path, packet outgoing) rate.Stamp {
 	if b := packet.block; b != nil {
 		b.pipes = append(b.pipes, p.id)
 	}
+	if p.feed != nil {
+		s.sentFed(p, packet)
+	}
 	return p.pipe.limit.Sent(s.now, p.inflight == 0 && !p.lagging())
 }
 
-func (pipeSender) measured(s *Session, p *path, _ *sentPacket, m sample) {
+func (pipeSender) measured(s *Session, p *path, e *sentPacket, m sample) {
+	if p.feed != nil {
+		s.compareReach(p, e, m.rtt)
+	}
 	l, rtt, step := &p.pipe, m.rtt, m.step
 	if l.first = cmp.Or(l.first, rtt); l.least == 0 || rtt < l.least {
 		l.least = rtt
@@ -93,9 +105,12 @@ func (pipeSender) arrived(s *Session, p *path, e *sentPacket) {
 }
 
 // timedOut notes that p lags, until e is receipted.
-func (pipeSender) timedOut(p *path, e *sentPacket) {
+func (pipeSender) timedOut(s *Session, p *path, e *sentPacket) {
 	if e.missing && p.pipe.reorders {
 		return // it holds nothing else up
+	}
+	if p.steered() && s.now >= s.behindAt(p) {
+		p.feed.slowTo = s.now + slowFor
 	}
 	p.pipe.laggingTo = p.oldest() + uint64(p.judged) + 1
 }
@@ -105,7 +120,7 @@ func (pipeSender) settled(*Session, *path, *sentPacket) {}
 
 // lossAt returns when to stop waiting for a packet. It will come, unless the
 // relay dropped it, but if the path has stopped or crawls, another is quicker.
-func (ps pipeSender) lossAt(_ *Session, p *path, e *sentPacket) Time {
+func (ps pipeSender) lossAt(s *Session, p *path, e *sentPacket) Time {
 	switch {
 	case e.missing && p.pipe.reorders:
 		return e.At + min(ps.overtakenFor(p), maxPipeAge)
@@ -113,7 +128,11 @@ func (ps pipeSender) lossAt(_ *Session, p *path, e *sentPacket) Time {
 		return e.At // its carrier's queue dropped it
 	}
 	patience := max(p.timeout(), time.Second, p.pipe.least+2*p.pipe.stall)
-	return min(max(e.At, p.pipe.movedAt)+patience, e.At+max(maxPipeAge, 5*patience/3))
+	at := min(max(e.At, p.pipe.movedAt)+patience, e.At+max(maxPipeAge, 5*patience/3))
+	if p.steered() {
+		return min(at, s.behindAt(p))
+	}
+	return at
 }
 
 func (pipeSender) overtakenFor(p *path) time.Duration { return resendRounds * p.delay.Least() }

@@ -76,7 +76,8 @@ type path struct {
 	streak    int // packets lost in a row
 	blackHole blackHole
 	share     share
-	pipe      pipe // only if it is SelfPaced
+	pipe      pipe  // only if it is SelfPaced
+	feed      *feed // only while its relay reports on it
 
 	// Receiving.
 	arrived receipt.Log

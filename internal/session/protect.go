@@ -372,6 +372,10 @@ func (s *Session) addRepair(d *draft) {
 // spendRepair counts so many of the draft's bytes against repair's share of the link.
 func (s *Session) spendRepair(d *draft, size int) {
 	d.repair += size
+	s.chargeRepair(size)
+}
+
+func (s *Session) chargeRepair(size int) {
 	s.blocks.budget.Spend(s.now, size, s.repairRate(repairShare))
 	s.blocks.budget.Forgive(s.now, 3*repairBurst)
 }

@@ -29,6 +29,8 @@ type router struct {
 
 	usable [maxPaths]*path // room for that list, which would otherwise be made on the heap for each packet
 
+	alone [1]*path // the same, for a list of one
+
 	pass   float64 // virtual time of the stride scheduler
 	train  train
 	run    run

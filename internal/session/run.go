@@ -91,7 +91,7 @@ func (s *Session) pickBulk(usable []*path, h rate.Haste) *path {
 
 // continued returns the run's path, if the window and the account's limit allow.
 func (s *Session) continued(h rate.Haste) *path {
-	if p := s.route.run.path; s.admits(h) && s.allowed(p) {
+	if p := s.route.run.path; s.admits(h) && s.allowed(p) && (!p.SelfPaced || s.continuesSteered(p)) {
 		return p
 	}
 	return nil

@@ -34,6 +34,7 @@ type schedule struct {
 	classes  [bulkClass + 1]classQueue
 	turn     int
 	ordered  bool // the paths in use are Ordered
+	steered  bool // and their uplink's controller paces the first of them
 	crawling bool
 	ration   ration
 }
@@ -52,7 +53,7 @@ func (st *Stream) class() int {
 	q := &st.s.turns
 	for class, limit := range classLimits {
 		// A flight that is known to be long need not hold up the short ones first.
-		if st.place.flight < limit && (class > 0 || q.ordered || q.crawling || st.short()) {
+		if st.place.flight < limit && (class > 0 || q.ordered && !q.steered || q.crawling || st.short()) {
 			return class
 		}
 	}
@@ -104,7 +105,7 @@ func (q *schedule) first() int {
 		}
 	}
 	switch {
-	case (q.ordered || q.crawling) && q.turn%laterSlowTurn == 0:
+	case (q.ordered && !q.steered || q.crawling) && q.turn%laterSlowTurn == 0:
 		return 1 + q.turn/laterSlowTurn%bulkClass
 	case q.turn%laterTurn == 0:
 		return 1 + q.turn/laterTurn%bulkClass

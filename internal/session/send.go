@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"larchway.example/larchway/internal/base/steer"
 	"larchway.example/larchway/internal/session/rate"
 	"larchway.example/larchway/internal/session/wire"
 )
@@ -15,22 +16,25 @@ type Packet struct {
 	// the nonce. Some numbers are skipped.
 	Number uint64
 	Len    int
+	Care   steer.Care // for its relay
 }
 
 // draft is a packet being filled.
 type draft struct {
-	bytes  []byte
-	limit  int
-	asks   bool
-	pings  bool
-	filler bool
-	bulk   bool
-	repair int // of its bytes on the wire
-	haste  rate.Haste
-	dated  bool // it has a receipt, and so the time
-	block  *block
-	first  content
-	more   []content
+	bytes   []byte
+	limit   int
+	asks    bool
+	pings   bool
+	filler  bool
+	bulk    bool
+	lane    lane
+	awaited bool // it is part of a page, or the end of a transfer
+	repair  int  // of its bytes on the wire
+	haste   rate.Haste
+	dated   bool // it has a receipt, and so the time
+	block   *block
+	first   content
+	more    []content
 }
 
 func (d *draft) room() int { return d.limit - len(d.bytes) }
@@ -56,7 +60,7 @@ func (d *draft) ping() {
 // MaxPacket bytes. It reports false if there is nothing to send yet.
 func (s *Session) PollPacket(now Time, buf []byte) (Packet, bool) {
 	s.now, s.wakeAt = now, Never
-	d := draft{bytes: buf[:0], limit: MaxPacket}
+	d := draft{bytes: buf[:0], limit: MaxPacket, lane: noLane}
 	p := s.continueRun(&d)
 	if p == nil {
 		usable := s.usable(s.route.usable[:0])
@@ -73,7 +77,12 @@ func (s *Session) PollPacket(now Time, buf []byte) (Packet, bool) {
 	if !p.probed {
 		p.owedAt = Never
 	}
-	return Packet{Path: p.id, Number: s.record(p, &d), Len: len(d.bytes)}, true
+	packet := Packet{Path: p.id, Len: len(d.bytes)}
+	if p.feed != nil {
+		packet.Care = s.care(p, &d)
+	}
+	packet.Number = s.record(p, &d)
+	return packet, true
 }
 
 // draftNext fills the draft and returns its path, or nil. Answers go before payload,
@@ -154,6 +163,7 @@ func (s *Session) draftPayload(d *draft, usable []*path) *path {
 		return p
 	}
 	s.blocks.on, s.turns.ordered = s.protecting(usable), usable[0].SelfPaced
+	s.turns.steered = usable[0].steered()
 	if s.turns.crawling = s.pace() < crawl; s.turns.ordered {
 		s.reviewBacklog(usable)
 	}
@@ -209,6 +219,7 @@ func (s *Session) draftPayload(d *draft, usable []*path) *path {
 	}
 
 	d.haste, d.bulk = h, h != rate.Urgent
+	d.lane, d.awaited = l, kind == workStream && (next.class() < bulkClass || l == flightLane)
 	// A carrier that resends keeps a packet through any outage. A receipt has the
 	// time on it, by which the peer can tell; see dropLateDatagrams.
 	dated := p.Resends && (kind == workCall || kind == workDatagram || kind == workRepair && s.repairDue().lane == datagramLane)

@@ -53,7 +53,7 @@ type sender interface {
 	// arrived takes the first receipt that says that e has.
 	arrived(s *Session, p *path, e *sentPacket)
 	// timedOut is told that e, the oldest packet in flight, is about to be presumed lost.
-	timedOut(p *path, e *sentPacket)
+	timedOut(s *Session, p *path, e *sentPacket)
 	// settled is told that e leaves the ledger.
 	settled(s *Session, p *path, e *sentPacket)
 

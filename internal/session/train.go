@@ -30,7 +30,15 @@ func (s *Session) couple(d *draft, p *path) byte {
 	switch t := &s.route.train; {
 	case s.inTrain() && p == t.path:
 		t.left--
-		return wire.HintFollows
+		if !p.steered() {
+			return wire.HintFollows
+		}
+	case p.steered() && s.turns.steered && !d.filler && s.turns.peek() != nil && !s.allFreeze:
+		// Its relay times it by TCP's acknowledgements, which come in pairs.
+		*t = train{p, s.now, s.control.Train(s.now, d.haste), false}
+		if t.left > 0 {
+			t.left += pairedTrain
+		}
 	case !p.SelfPaced && (d.filler || s.turns.peek() != nil) && !s.allFreeze:
 		*t = train{p, s.now, s.control.Train(s.now, d.haste), d.filler}
 		if d.filler {

@@ -76,7 +76,7 @@ func (uplinkSender) arrived(s *Session, p *path, e *sentPacket) {
 }
 
 // timedOut waits for settled, since the receipt may only be late.
-func (uplinkSender) timedOut(*path, *sentPacket) {}
+func (uplinkSender) timedOut(*Session, *path, *sentPacket) {}
 
 // settled counts a packet as lost or delivered, if a receipt has said which.
 func (uplinkSender) settled(s *Session, p *path, e *sentPacket) {

@@ -254,12 +254,13 @@ func (r *dialReader) readSealed(c *channel, datagram []byte) bool {
 		return false
 	}
 	for rec, rest, ok := cutRecord(records); ok; rec, rest, ok = cutRecord(rest) {
-		switch rec.kind {
-		case kindData:
+		if care, isPacket := careOf(rec.kind); isPacket {
 			r.batch = append(r.batch, carrier.Envelope{
 				Carrier: carrier.ID(rec.carrier),
-				Message: carrier.Message{Type: carrier.Data, Exit: c.peer, Payload: rec.body},
+				Message: carrier.Message{Type: carrier.Data, Care: care, Exit: c.peer, Payload: rec.body},
 			})
+		}
+		switch rec.kind {
 		case kindNotice:
 			if r.cfg.Notice != nil {
 				r.cfg.Notice(c.peer, carrier.ID(rec.carrier), rec.body)

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"larchway.example/larchway/internal/base/steer"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/sys/loop"
 	"larchway.example/larchway/internal/sys/udpio"
@@ -156,12 +157,15 @@ func (l *Listener) Batch() Batch { return Batch{*l.current.Load(), newOutbox(l.c
 
 // Add copies a packet into the batch. It drops the packet and returns false if
 // the relay has no trunk, or the packet is longer than MaxPacket.
-func (b Batch) Add(to Route, packet []byte) bool {
+func (b Batch) Add(to Route, packet []byte) bool { return b.AddWith(steer.Governed, to, packet) }
+
+// AddWith is Add for a packet that needs some care of its relay.
+func (b Batch) AddWith(care steer.Care, to Route, packet []byte) bool {
 	c := b.current[to.Relay]
 	if c == nil || len(packet) > MaxPacket {
 		return false
 	}
-	b.out.add(c.channel, record{kindData, to.Carrier, packet})
+	b.out.add(c.channel, record{kindOf(care), to.Carrier, packet})
 	return true
 }
 
@@ -241,6 +245,8 @@ func (r *listenReader) readSealed(c *accepted, datagram []byte) bool {
 				p.Label, r.labelled = r.labelled.Label, Packet{}
 			}
 			r.packets = append(r.packets, p)
+		case kindReport:
+			r.packets = append(r.packets, Packet{Route: route, Data: rec.body, Label: ReportLabel})
 		case kindLabel:
 			if len(rec.body) == 4 {
 				r.labelled = Packet{Route: route, Label: binary.BigEndian.Uint32(rec.body)}

@@ -67,6 +67,8 @@ const (
 	kindLabel                   // to the exit: four bytes that describe the carrier of the next packet
 	kindRelabel                 // to the exit: the same, for a carrier that it knows
 	kindUnheard                 // to the relay: the exit sends, and has had nothing from it for a second
+	kindReport                  // to the exit: what became of that carrier's segments
+	kindSteered                 // to the relay: kindData, with the first of the cares; the others follow
 )
 
 // A ping's flags. The first two say whether its sender is DialConfig.Unsure.

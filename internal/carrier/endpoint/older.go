@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"larchway.example/larchway/internal/base/steer"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/carrier/login"
 	"larchway.example/larchway/internal/carrier/quic"
@@ -175,27 +176,28 @@ func (s *Server) fromHead(kind upgrade.Kind, body []byte) error {
 	return nil
 }
 
-// An envelope is carrier (4) | type (1) | exit (2) | length (2) | payload.
-const envelopeHeader = 9
+// An envelope is carrier (4) | type (1) | exit (2) | care (4 bits) | length (12 bits) | payload.
+const envelopeHeader, careShift = 9, 12
 
 var errMalformed = errors.New("malformed frame")
 
 func appendEnvelope(dst []byte, e carrier.Envelope) []byte {
 	dst = append(binary.BigEndian.AppendUint32(dst, uint32(e.Carrier)), byte(e.Type))
-	dst = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(dst, e.Exit), uint16(len(e.Payload)))
+	dst = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(dst, e.Exit), uint16(e.Care)<<careShift|uint16(len(e.Payload)))
 	return append(dst, e.Payload...)
 }
 
 // parseEnvelopes returns payloads that point into b.
 func parseEnvelopes(b []byte) (batch []carrier.Envelope, err error) {
 	for len(b) >= envelopeHeader {
-		end := envelopeHeader + int(binary.BigEndian.Uint16(b[7:]))
+		word := binary.BigEndian.Uint16(b[7:])
+		end := envelopeHeader + int(word%(1<<careShift))
 		if end > len(b) {
 			break
 		}
 		batch = append(batch, carrier.Envelope{
 			Carrier: carrier.ID(binary.BigEndian.Uint32(b)),
-			Message: carrier.Message{Type: carrier.Type(b[4]), Exit: binary.BigEndian.Uint16(b[5:]), Payload: b[envelopeHeader:end:end]},
+			Message: carrier.Message{Type: carrier.Type(b[4]), Care: steer.Care(word >> careShift), Exit: binary.BigEndian.Uint16(b[5:]), Payload: b[envelopeHeader:end:end]},
 		})
 		b = b[end:]
 	}

@@ -123,6 +123,7 @@ func (s *Server) add(id carrier.ID, c *stream) {
 		s.door.Leave(id)
 		return
 	}
+	c.begin(func(m carrier.Message) { s.handler.Received([]carrier.Envelope{{Carrier: id, Message: m}}) })
 	s.streams[id] = c
 	// A goroutine of its own lets the web server's state for the request be freed.
 	s.readers.Go(func() { s.serve(id, c) })

@@ -18,8 +18,8 @@ import (
 const (
 	// The peer of an adopted connection may send so far beyond a hole.
 	relayWindow, clientWindow = 1 << 20, 4 << 20
-	// maxAdopted is what the helper gives one user.
-	maxAdopted = 1024
+	// maxAdopted is what the helper gives one user. A relay's max-carriers is the limit that counts.
+	maxAdopted = 1 << 17
 	// The helper is asked again after so long, if the connection was busy and if it was not.
 	retryBusy, retryHelper = 2 * time.Second, time.Minute
 	// closeWait is how long a FIN may go unacknowledged before the kernel stops resending it.

@@ -18,6 +18,7 @@ import (
 
 	"larchway.example/larchway/internal/base/share"
 	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/sys/usertcp"
 )
 
 const (
@@ -60,6 +61,7 @@ var errMalformed = errors.New("malformed bundle on a tls carrier")
 // A bundle's buffer is borrowed only while there is traffic.
 type bundle struct {
 	data    []byte
+	labels  []usertcp.Label // for each message, at a relay
 	started time.Time
 	shared  bool // charged to the pool of all streams
 }
@@ -112,6 +114,7 @@ type stream struct {
 	reassembler
 	holeSkipper
 	skipAsker
+	reporter
 	peerOutOfOrder atomic.Bool
 }
 
@@ -172,11 +175,15 @@ func (s *stream) pushLocked(m carrier.Message, now time.Time) bool {
 			return false
 		}
 		b := bundles.Get().(*bundle)
-		b.data, b.started, b.shared = b.data[:0], now, n >= ownQueue
+		b.data, b.labels, b.started, b.shared = b.data[:0], b.labels[:0], now, n >= ownQueue
 		s.queue = append(s.queue, b)
 	}
 	b := s.queue[len(s.queue)-1]
+	start := len(b.data)
 	b.data = appendMessage(b.data, m, s.padding.For(len(m.Payload)))
+	if s.report != nil {
+		b.labels = append(b.labels, labelOf(m, len(b.data)-start))
+	}
 	if !s.writing {
 		s.writing = true
 		go s.write()

@@ -50,12 +50,7 @@ func (s *stream) write() {
 		if lossy && s.pools == clientPools {
 			expectLossTo.Store(int64(clock() + lossyFor))
 		}
-		// Just after a write, since the helper needs to see an answer.
-		if (lossy || s.socket.expectsLoss) && s.socket.leaveKernel() {
-			g.moved(clock())
-			s.observe(clock())
-			_ = s.tell(outOfOrder) // the next write fails too
-		}
+		s.reviewKernel(lossy || s.socket.expectsLoss)
 		s.askToSkip()
 		s.tellOfBox()
 		s.gather()
@@ -70,13 +65,17 @@ func (s *stream) writeBundle(b *bundle) error {
 		return s.writeUnpaced(b)
 	}
 	s.socket.apart = false
-	g, data := &s.governor, b.data
+	g, data, labels, steered := &s.governor, b.data, b.labels, s.steers(b)
 	for len(data) > 0 {
 		now := clock()
 		if s.socket.raw != nil && g.due(now) {
 			s.observe(now)
 		}
-		if wait := max(g.wait(now), s.awaitHole(now)); wait > 0 {
+		batch, wait := maxBundle, time.Duration(0)
+		if !steered {
+			batch, wait = g.batch(), max(g.wait(now), s.awaitHole(now))
+		}
+		if wait > 0 {
 			if time.Since(b.started) > stalled {
 				return nil
 			}
@@ -85,7 +84,9 @@ func (s *stream) writeBundle(b *bundle) error {
 		}
 		// A kernel with a small window must be able to put small writes together.
 		s.socket.coalesce.Store(g.lossy && (g.last.unsent > 0 || g.cautious() && !s.behindBox.Load()))
-		n, rest, err := s.writeFirst(data, wholeMessages(data, g.batch()), g.record())
+		first := wholeMessages(data, batch)
+		labels = s.label(labels, data[:first])
+		n, rest, err := s.writeFirst(data, first, g.record())
 		if err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"larchway.example/larchway/internal/base/steer"
 	"larchway.example/larchway/internal/lab/middlebox"
 	"larchway.example/larchway/internal/lab/middlebox/neighbour"
 	"larchway.example/larchway/internal/session"
@@ -13,8 +14,6 @@ import (
 const (
 	// framing is what a join and a tls carrier add to a session packet, and tcpHeaders what IP and TCP add to a segment.
 	framing, tcpHeaders = 45, 52
-	// trunkDelay is the time between a relay and its exit, one way.
-	trunkDelay = 200 * time.Microsecond
 )
 
 // A phoneCarrier is a tls carrier between a phone and a relay that runs TCP itself.
@@ -28,7 +27,7 @@ func (p *Pair) dialTCP(id session.PathID) phoneCarrier {
 	p.flows[id] = flow
 	w.Offer(middlebox.Packet{Flow: flow, Dir: middlebox.Up, Size: tcpHeaders, SYN: true, Reliable: true})
 	if w.proxy != "" {
-		return newProxied(p, flow)
+		return newProxied(p, id)
 	}
 	return newDirect(p, id)
 }
@@ -64,6 +63,7 @@ type direct struct {
 	pair  *Pair
 	id    session.PathID
 	sides [2]side // by the direction in which each sends
+	news  alarm
 }
 
 // A side is one end of a direct carrier, with the messages that it has written and the other has yet to read.
@@ -96,14 +96,18 @@ func newDirect(p *Pair, id session.PathID) *direct {
 func (c *direct) send(dir middlebox.Dir, p session.Packet, deliver func()) {
 	w, s, size := c.pair.w, &c.sides[dir], int64(p.Len+framing)
 	write := func() {
-		end := s.Write(int(size))
+		label := usertcp.Label{Size: int(size)}
+		if dir == middlebox.Down {
+			label.Owner, label.Number, label.Care = 1, uint32(p.Number), p.Care
+		}
+		end := s.Write(w.Now, label)
 		s.messages = append(s.messages, &message{end - size, end, size, deliver})
 		s.flush.wake(w, w.Now, func() { c.flush(dir) })
 	}
-	if dir == middlebox.Down {
-		w.After(trunkDelay, write)
-	} else {
+	if dir == middlebox.Up {
 		write()
+	} else if w.TrunkLoss == 0 || w.Random.Float64() >= w.TrunkLoss {
+		w.After(w.trunkDelay(), write)
 	}
 }
 
@@ -122,9 +126,10 @@ func (c *direct) arrive(dir middlebox.Dir, segment *usertcp.Segment) {
 	c.sides[1-dir].Handle(w.Now, segment, from.arrived)
 	c.flush(1 - dir)
 	if dir == middlebox.Up {
+		c.report()
 		from.messages = slices.DeleteFunc(from.messages, func(m *message) bool {
 			if m.missing == 0 {
-				w.After(trunkDelay, m.deliver)
+				w.After(w.trunkDelay(), m.deliver)
 			}
 			return m.missing == 0
 		})
@@ -137,6 +142,31 @@ func (c *direct) arrive(dir middlebox.Dir, segment *usertcp.Segment) {
 	}
 }
 
+func (c *direct) report() {
+	w := c.pair.w
+	next := c.sides[middlebox.Down].Report(w.Now, func(_ uint32, r *steer.Report) { c.pair.tell(c.id, r) })
+	c.news.wake(w, next, c.report)
+}
+
+// tell sends a relay's report over the trunk.
+func (p *Pair) tell(id session.PathID, r *steer.Report) {
+	w, exit, encoded := p.w, p.Exit, r.Append(nil)
+	if w.TrunkLoss > 0 && w.Random.Float64() < w.TrunkLoss {
+		return
+	}
+	w.After(w.trunkDelay(), func() {
+		exit.take(func() {
+			var r steer.Report
+			r.Parse(encoded)
+			exit.HandleReport(exit.Now(), id, &r)
+			exit.Flush()
+		})
+	})
+}
+
+// trunkDelay returns the time between a relay and its exit, one way.
+func (w *World) trunkDelay() time.Duration { return max(w.TrunkTrip/2, 200*time.Microsecond) }
+
 func (s *side) arrived(offset int64, n int) {
 	end := offset + int64(n)
 	i, _ := slices.BinarySearchFunc(s.messages, offset+1, func(m *message, at int64) int { return int(m.end - at) })
@@ -148,13 +178,16 @@ func (s *side) arrived(offset int64, n int) {
 
 // A proxied carrier has a stock TCP in each direction, between the phone and a proxy beside the relay.
 type proxied struct {
-	w      *World
-	tcps   [2]*neighbour.Download
-	timers [2]alarm
+	w       *World
+	pair    *Pair
+	id      session.PathID
+	reports uint32
+	tcps    [2]*neighbour.Download
+	timers  [2]alarm
 }
 
-func newProxied(p *Pair, flow middlebox.FlowKey) *proxied {
-	c := &proxied{w: p.w}
+func newProxied(p *Pair, id session.PathID) *proxied {
+	c, flow := &proxied{w: p.w, pair: p, id: id}, p.flows[id]
 	for dir, algorithm := range map[middlebox.Dir]neighbour.Algorithm{middlebox.Up: neighbour.CUBIC, middlebox.Down: p.w.proxy} {
 		way := func(dir middlebox.Dir) neighbour.Path {
 			return func(_ time.Duration, size int) (time.Duration, bool) { return p.w.offerSegment(flow, dir, size) }
@@ -167,6 +200,13 @@ func newProxied(p *Pair, flow middlebox.FlowKey) *proxied {
 func (c *proxied) send(dir middlebox.Dir, p session.Packet, deliver func()) {
 	c.tcps[dir].Write(c.w.Now, p.Len+framing, deliver)
 	c.plan(dir)
+	if dir == middlebox.Down {
+		// The proxy acknowledges at once.
+		c.reports++
+		now, number := steer.MicrosOf(c.w.Now+c.w.trunkDelay()), uint32(p.Number)
+		r := &steer.Report{Serial: c.reports, Flags: steer.HasThrough, Clock: now, Least: 100, Taken: number, TakenAt: now, Through: number, Room: 128 << 10}
+		c.w.After(c.w.trunkDelay(), func() { c.pair.tell(c.id, r) })
+	}
 }
 
 func (c *proxied) plan(dir middlebox.Dir) {

@@ -32,6 +32,9 @@ type World struct {
 	OnEvent func(middlebox.Event)
 	// AccountRate, if set, limits the sessions that start from then on, in bytes a second.
 	AccountRate int64
+	// TrunkTrip is the round trip between a phone's relays and its exit. TrunkLoss is the share of the exit's packets, and of the reports on them, that is lost there.
+	TrunkTrip time.Duration
+	TrunkLoss float64
 
 	policy      middlebox.Policy
 	proxy       neighbour.Algorithm

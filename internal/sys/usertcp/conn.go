@@ -35,6 +35,7 @@ type Conn struct {
 	timerAt time.Duration
 	out     segment
 	buf     []byte
+	watcher watcher
 }
 
 func newConn(s state, backlog []byte, l link, unread func() []byte, window int) *Conn {
@@ -90,6 +91,7 @@ func (c *Conn) Receive(offset int64, deliver func(offset int64, data []byte) err
 			err = deliver(offset+fresh[i].offset, fresh[i].data)
 		}
 		clear(fresh)
+		c.report()
 		err = cmp.Or(err, ended)
 	}
 	for err == nil {
@@ -152,6 +154,8 @@ func (c *Conn) Write(p []byte) (int, error) {
 	if c.m.err != nil || c.m.closing {
 		return 0, cmp.Or(c.m.err, net.ErrClosed)
 	}
+	c.m.label(c.now(), len(p), c.watcher.labels)
+	c.watcher.labels = nil
 	c.m.buffer = append(c.m.buffer, p...)
 	c.flushLocked()
 	return len(p), nil

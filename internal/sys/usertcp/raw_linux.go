@@ -24,8 +24,9 @@ import (
 // raw sockets, whose filters pass only their segments. See journal/shared-raw-sockets.md.
 
 const (
-	// maxTaps is within the reach of a filter's jumps.
-	maxTaps = 250
+	// maxTaps keeps two filters, the old and the new, within the 20 KB that older kernels allow a socket.
+	// A filter finds the group that a segment would be in, and then compares it with that group's groupTaps.
+	maxTaps, groupTaps = 500, 20
 	// tapBuffer is how many bytes may wait for one connection, and rawBuffer for all of a socket's.
 	tapBuffer, rawBuffer = 1 << 20, 8 << 20
 	// packetOverhead is counted for each packet that waits.
@@ -211,13 +212,25 @@ func (s *rawSocket) filter() []bpf.Instruction {
 		bpf.RawInstruction{Op: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: networkHeader + lastWord},
 		bpf.ALUOpX{Op: bpf.ALUOpXor},
 	}
-	left := len(s.taps)
+	var keys []uint32
 	for p := range s.taps {
 		addr := p.addr.As16()
-		program = append(program, bpf.JumpIf{Cond: bpf.JumpEqual, Val: p.ports ^ binary.BigEndian.Uint32(addr[12:]), SkipTrue: uint8(left)})
-		left--
+		keys = append(keys, p.ports^binary.BigEndian.Uint32(addr[12:]))
 	}
-	return append(program, bpf.RetConstant{}, bpf.RetConstant{Val: maxPacket})
+	slices.Sort(keys)
+	return append(program, passOnly(keys)...)
+}
+
+// passOnly ends a filter, which passes a packet if the accumulator is one of the sorted keys.
+func passOnly(keys []uint32) (program []bpf.Instruction) {
+	for group := range slices.Chunk(keys, groupTaps) {
+		program = append(program, bpf.JumpIf{Cond: bpf.JumpGreaterThan, Val: group[len(group)-1], SkipTrue: uint8(len(group) + 2)})
+		for i, key := range group {
+			program = append(program, bpf.JumpIf{Cond: bpf.JumpEqual, Val: key, SkipTrue: uint8(len(group) - i)})
+		}
+		program = append(program, bpf.RetConstant{}, bpf.RetConstant{Val: maxPacket})
+	}
+	return append(program, bpf.RetConstant{})
 }
 
 // receive hands each packet to its tap, until the socket is closed.

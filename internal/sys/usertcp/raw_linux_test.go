@@ -1,10 +1,13 @@
 package usertcp
 
 import (
+	"encoding/binary"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
+	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
 
 	"larchway.example/larchway/internal/base/testkit"
@@ -52,4 +55,21 @@ func TestAConnectionHearsWhatICMPSaysOfItsPath(t *testing.T) {
 		}
 		c.Abort()
 	}
+}
+
+func TestAFullSocketsFilterPassesItsTapsAlone(t *testing.T) {
+	var keys []uint32
+	for i := range uint32(maxTaps) {
+		keys = append(keys, 1+2*i)
+	}
+	program := append([]bpf.Instruction{bpf.LoadAbsolute{Size: 4}}, passOnly(keys)...)
+	vm := testkit.Must(bpf.NewVM(program))
+	for key := range uint32(2*maxTaps + 5) {
+		if passed := testkit.Must(vm.Run(binary.BigEndian.AppendUint32(nil, key))) > 0; passed != slices.Contains(keys, key) {
+			t.Errorf("key %d passed: %t", key, passed)
+		}
+	}
+	fd := testkit.Must(unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0))
+	defer unix.Close(fd)
+	testkit.Check(t, attach(fd, program...))
 }

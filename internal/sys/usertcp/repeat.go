@@ -41,6 +41,9 @@ func (s *sender) repeatGap() time.Duration {
 
 // repeatsOf returns how many times f, which is leaving now, should be repeated.
 func (s *sender) repeatsOf(f *flight) int {
+	if s.steered {
+		return max(s.orderedRepeats(f), s.unsacked.repeats)
+	}
 	if f.resent {
 		return max(s.laterRepeats, s.unsacked.repeats)
 	}
@@ -50,7 +53,7 @@ func (s *sender) repeatsOf(f *flight) int {
 // planRepeats has f, which is leaving now, sent n more times unless it is acknowledged.
 func (s *sender) planRepeats(now time.Duration, f *flight, n int) {
 	// On a slow link a repeat takes longer than a resend, and on a short route it comes no sooner.
-	useless := now < s.queuedTo || s.bucket.found(now) || 2*s.repeatGap() > s.info.MinRTT
+	useless := now < s.queuedTo && !s.steered || s.bucket.found(now) || 2*s.repeatGap() > s.info.MinRTT
 	if n <= 0 || useless && s.unsacked.repeats == 0 {
 		f.repeats, f.repeatAt = 0, never
 		return
@@ -86,6 +89,6 @@ func (s *sender) repeatFrom(now time.Duration, first *flight) run {
 		x.end, f.covered = f.end, true
 		s.planRepeats(now, f, f.repeats-1)
 	}
-	s.repeatPacer.Spend(now, int(x.end-x.start)+headers, s.rate)
+	s.repeatPacer.Spend(now, int(x.end-x.start)+headers, s.pace())
 	return x
 }

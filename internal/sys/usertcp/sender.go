@@ -41,6 +41,7 @@ type flight struct {
 	place       int           // in that
 	repeats     int           // that are still planned
 	repeatAt    time.Duration // of the next
+	history
 }
 
 type transmission struct {
@@ -82,6 +83,8 @@ type sender struct {
 	sampled  bool // info.RTT is newer than the last snapshot
 
 	repeater
+	labels
+	fates    fates
 	unsacked unsacked
 	bucket   bucket
 	path     pathSize
@@ -175,6 +178,9 @@ func (s *sender) remove(now time.Duration, x run, newest *flight) *flight {
 	for ; last < len(s.flights) && s.flights[last].end <= x.end; last++ {
 		f := s.flights[last]
 		f.arrived, s.movedAt = true, now
+		if f.account != nil && f.copies > 0 {
+			s.fates.acked = append(s.fates.acked, f)
+		}
 		s.provePath(now, f)
 		s.bucket.arrived(now, f, f.resent || f.firstSerial < s.newest)
 		s.earn(now, int(f.end-f.start))
@@ -232,6 +238,15 @@ func (s *sender) renege(now time.Duration, from int64) {
 	s.flights = append(again, s.flights...)
 }
 
+// pace returns the bytes a second that may be sent. While an exit steers, it holds
+// only for resends, and keeps those that follow a fade from leaving all at once.
+func (s *sender) pace() float64 {
+	if !s.steered {
+		return s.rate
+	}
+	return float64(max(2*s.most, 2*burst*s.mss)) / max(s.smoothed, time.Millisecond).Seconds()
+}
+
 // due reports whether t has come, and otherwise sees to a wake-up.
 func (s *sender) due(now, t time.Duration) bool {
 	if t > now {
@@ -257,7 +272,7 @@ func (s *sender) nextSegment(now, heardAt time.Duration) (offset int64, data []b
 			return s.segmentOf(s.firstPiece(x))
 		}
 	}
-	gap := time.Duration(float64(s.mss) / s.rate * float64(time.Second))
+	gap := time.Duration(float64(s.mss) / s.pace() * float64(time.Second))
 	lead := min(burst*gap, s.smoothed)
 	if s.bucket.found(now) {
 		lead = min(smallBurst*gap, lead)
@@ -266,11 +281,16 @@ func (s *sender) nextSegment(now, heardAt time.Duration) (offset int64, data []b
 		s.byTime.Shrink()
 		s.planned = ring.Queue[repeat]{}
 		return 0, nil, false, false
-	} else if !s.pacer.Ready(now + lead) {
-		s.sendAt = s.pacer.Wake(now+lead) - lead
-		return 0, nil, false, false
 	}
-	f := s.nextLost(now, heardAt)
+	var f *flight
+	if s.pacer.Ready(now + lead) {
+		f = s.nextLost(now, heardAt)
+	} else {
+		s.sendAt = min(s.sendAt, s.pacer.Wake(now+lead)-lead)
+		if !s.steered {
+			return 0, nil, false, false
+		}
+	}
 	if f == nil {
 		f = s.nextNew(now, heardAt)
 	}
@@ -289,6 +309,7 @@ func (s *sender) nextSegment(now, heardAt time.Duration) (offset int64, data []b
 		s.planRepeats(now, f, s.repeatsOf(f))
 	} else {
 		f.firstAt, f.firstSerial = now, s.serial
+		s.describe(f)
 		s.bucket.sent(now, f, gap)
 		if !f.trial {
 			s.planRepeats(now, f, s.repeatsOf(f))
@@ -308,7 +329,9 @@ func (s *sender) transmit(now time.Duration, f *flight) (offset int64, data []by
 		s.suspectPath(now, f, int(x.end-x.start))
 		s.credit, s.resentAt = max(s.credit-int(x.end-x.start), 0), now
 	}
-	s.pacer.Spend(now, int(x.end-x.start)+headers, s.rate)
+	if f.resent || !s.steered {
+		s.pacer.Spend(now, int(x.end-x.start)+headers, s.pace())
+	}
 	if !f.trial {
 		x = s.firstPiece(x)
 	}

@@ -102,7 +102,9 @@ func (m *machine) handle(now time.Duration, s *segment, deliver func(offset int6
 		}
 	}
 	m.keepLastAcknowledged(ack)
+	edge := m.edgeOfPeer
 	m.acknowledged(now, ack, s)
+	m.noteAck(now, s, m.edgeOfPeer > edge)
 	if m.release.reassembled() && !m.unsacked.found() {
 		m.unsacked.refuted, m.unsacked.unreported = false, sureHoles
 	}
@@ -130,6 +132,9 @@ func (m *machine) poll(now time.Duration, s *segment) bool {
 		return false
 	} else if !ok {
 		offset = m.next
+	}
+	if len(data) > 0 && len(m.accounts) > 0 {
+		m.noteSent(now, run{offset, offset + int64(len(data))})
 	}
 	m.fill(now, s, offset)
 	s.data, s.fin, s.push = data, fin, len(data) > 0 && (len(data) < m.fit() || offset+int64(len(data)) == m.written())

@@ -3,10 +3,18 @@ package usertcp
 import (
 	"net/netip"
 	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
+
+	"larchway.example/larchway/internal/base/steer"
 )
 
 // An End is one end of a connection with no sockets or clock, for simulators.
-type End struct{ m *machine }
+type End struct {
+	m         *machine
+	duplicate *header.SACKBlock // to be reported, as kernels do (RFC 2883)
+}
 
 // A Segment is what one End sends to the other.
 type Segment struct{ s segment }
@@ -23,7 +31,7 @@ func Pair(rtt time.Duration) (ends [2]End) {
 			Timestamps: true, MSS: 1448, RTT: rtt, MinRTT: rtt,
 		}, maxWindow)
 		m.heard = true
-		ends[i] = End{m}
+		ends[i] = End{m, new(header.SACKBlock)}
 	}
 	return ends
 }
@@ -31,18 +39,29 @@ func Pair(rtt time.Duration) (ends [2]End) {
 // Set is as a Conn's.
 func (e End) Set(s Settings) { e.m.set(s) }
 
-// Write queues so many bytes, and returns the offset after them.
-func (e End) Write(n int) int64 {
-	e.m.buffer = append(e.m.buffer, make([]byte, n)...)
+// Write queues a message, and returns the offset after it.
+func (e End) Write(now time.Duration, l Label) int64 {
+	e.m.label(now, l.Size, []Label{l})
+	e.m.buffer = append(e.m.buffer, make([]byte, l.Size)...)
 	return e.m.written()
+}
+
+// Report calls tell with each report that is due, and returns when the next will be. tell must not keep the report.
+func (e End) Report(now time.Duration, tell func(owner uint32, r *steer.Report)) time.Duration {
+	return e.m.report(now, tell)
 }
 
 // Poll returns the next segment to send, or nil.
 func (e End) Poll(now time.Duration) *Segment {
-	if s := new(Segment); e.m.poll(now, &s.s) {
-		return s
+	s := new(Segment)
+	if !e.m.poll(now, &s.s) {
+		return nil
 	}
-	return nil
+	if e.duplicate.Start != e.duplicate.End {
+		s.s.sacks = append([]header.SACKBlock{*e.duplicate}, s.s.sacks[:min(len(s.s.sacks), 2)]...)
+		*e.duplicate = header.SACKBlock{}
+	}
+	return s
 }
 
 // Deadline returns when Poll, having returned nil, may next have something.
@@ -50,5 +69,12 @@ func (e End) Deadline() time.Duration { return e.m.deadline() }
 
 // Handle takes a segment, and passes on each run of bytes that it has not seen before.
 func (e End) Handle(now time.Duration, s *Segment, deliver func(offset int64, n int)) {
-	e.m.handle(now, &s.s, func(offset int64, data []byte) { deliver(offset, len(data)) })
+	fresh := false
+	e.m.handle(now, &s.s, func(offset int64, data []byte) {
+		fresh = true
+		deliver(offset, len(data))
+	})
+	if start := seqnum.Value(s.s.seq); !fresh {
+		*e.duplicate = header.SACKBlock{Start: start, End: start.Add(seqnum.Size(s.Size()))}
+	}
 }

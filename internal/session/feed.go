@@ -1,0 +1,243 @@
+package session
+
+import (
+	"time"
+
+	"larchway.example/larchway/internal/base/ring"
+	"larchway.example/larchway/internal/base/steer"
+	"larchway.example/larchway/internal/session/rate"
+)
+
+// A relay that runs TCP itself reports what becomes of each segment. Those reports are to the
+// uplink's controller what receipts are on a quic carrier. A receipt cannot stand in for them,
+// since it waits behind every hole. See journal/one-controller-for-tcp.md.
+
+const (
+	// A receipt that takes under sameEnd longer than TCP's acknowledgement shows that the TCP ends at the client.
+	sameEnd = 6 * time.Millisecond
+	// After so many that all took longer, it is taken to end at a proxy.
+	proxyReceipts = 4
+	// A relay has stopped reporting if a packet has been receipted that left so long after its last report.
+	reportSilence = 2 * time.Second
+	// maxFed bounds the packets that are remembered for reports.
+	maxFed = 1 << 15
+	// framing is the most that a join and a carrier add to a packet inside TCP.
+	framing = 50
+)
+
+// A reach is where a relay's TCP is known to end.
+type reach uint8
+
+const (
+	reachUnknown reach = iota
+	reachProxy         // which a later receipt may yet disprove
+	reachClient
+)
+
+// A feed is what an exit knows of a path from its relay's reports.
+type feed struct {
+	reach    reach
+	receipts int  // that have been compared with its delay
+	blind    bool // see steer.Blind
+	heardAt  Time
+	serial   uint32
+	counts   steer.Counts
+	clock    uint32        // the exit's, less the relay's, in microseconds
+	trunk    time.Duration // round trip
+	least    time.Duration // round trip of the relay's TCP
+
+	// sent holds the packets up to the path's next. Those below through have arrived, or will be resent.
+	sent    ring.Queue[fedPacket]
+	through uint64
+	// The peer's window takes bytes until the path has sent edge in all.
+	total, edge uint64
+
+	delay  rate.Delay // of the link, with no wait for holes
+	streak int        // first copies lost in a row
+	slowTo Time       // it has lately fallen behind the other paths
+}
+
+type fedPacket struct {
+	rate.Stamp
+	charged bool   // to the controller; if not, the stamp has only the time
+	total   uint64 // of the path, with this packet
+}
+
+// steered reports that the uplink's controller paces p.
+func (p *path) steered() bool { return p.feed != nil && p.feed.reach == reachClient && !p.feed.blind }
+
+// proxied reports that p's last hop is a TCP that we can neither see nor steer.
+func (p *path) proxied() bool { return p.feed != nil && p.feed.reach == reachProxy }
+
+// fed returns what is remembered of a packet, or nil.
+func (p *path) fed(number uint64) *fedPacket {
+	f := p.feed
+	if back := p.next - number; number < p.next && back <= uint64(f.sent.Len()) {
+		return f.sent.At(f.sent.Len() - int(back))
+	}
+	return nil
+}
+
+// unwrap returns the latest number of p that ends in those bits.
+func (p *path) unwrap(low uint32) uint64 { return p.next - 1 - uint64(uint32(p.next-1)-low) }
+
+// remember adds the path's next packet, which has so many bytes.
+func (f *feed) remember(e fedPacket, size int) {
+	f.total += uint64(size)
+	e.total = f.total
+	if f.sent.Len() == maxFed {
+		f.sent.Pop()
+	}
+	f.sent.Push(e)
+}
+
+// HandleReport takes a report of a path's relay. The relay is not trusted further than it is with the packets themselves.
+func (s *Session) HandleReport(now Time, id PathID, r *steer.Report) {
+	s.now = now
+	p := s.path(id)
+	if p == nil || p.closed || !p.SelfPaced || p.next == 0 {
+		return
+	}
+	if p.feed == nil {
+		p.feed = &feed{serial: r.Serial - 1, counts: r.Counts, delay: rate.NewDelay(p.delay.Least())}
+	}
+	f := p.feed
+	if int32(r.Serial-f.serial) <= 0 {
+		return
+	}
+	f.serial, f.heardAt, f.blind, f.least = r.Serial, now, r.Flags&steer.Blind != 0, r.Least.Duration()
+	s.takeRoom(p, r)
+	if r.Flags&steer.HasThrough != 0 {
+		f.through = max(f.through, min(p.unwrap(r.Through)+1, p.next))
+	}
+	sampled := p.fed(p.unwrap(r.Sample.Number))
+	if r.Flags&steer.HasSample == 0 || f.trunk == 0 {
+		sampled = nil
+	}
+	if sampled != nil {
+		f.delay.Add(now, f.trunk+r.Sample.Trip.Duration(), sampled.Stamp, uint32(r.Sample.Arrival)+f.clock)
+	}
+	if p.steered() && s.turns.ordered {
+		s.steerBy(p, r, sampled)
+	}
+	f.counts = r.Counts
+	s.forgetFed(p)
+}
+
+// takeRoom notes how far the peer's window reaches, and times the trunk.
+func (s *Session) takeRoom(p *path, r *steer.Report) {
+	f, taken := p.feed, p.fed(p.unwrap(r.Taken))
+	if taken == nil {
+		return
+	}
+	f.edge = taken.total + uint64(r.Room)
+	trunk := max(s.now-taken.At-(r.Clock-r.TakenAt).Duration(), time.Microsecond)
+	if f.trunk == 0 {
+		f.clock = uint32((s.now - trunk/2).Microseconds()) - uint32(r.Clock)
+		f.trunk = trunk
+		if p.pipe.least > 0 && p.pipe.least < trunk+f.least+sameEnd {
+			f.reach = reachClient
+		}
+	}
+	f.trunk += (trunk - f.trunk) / 8
+	f.trunk = min(f.trunk, trunk)
+}
+
+// compareReach takes the round trip of a packet's receipt.
+func (s *Session) compareReach(p *path, e *sentPacket, rtt time.Duration) {
+	f := p.feed
+	if e.At > f.heardAt+reportSilence {
+		p.feed = nil
+		return
+	}
+	if f.reach == reachClient || f.trunk == 0 {
+		return
+	}
+	link := f.trunk + f.least
+	if f.delay.Measured() {
+		link = f.delay.Least()
+	}
+	f.receipts++
+	if rtt < link+sameEnd+f.delay.Noise {
+		f.reach = reachClient
+	} else if f.receipts >= proxyReceipts {
+		f.reach = reachProxy
+	}
+}
+
+// forgetFed drops the packets that no report is likely to name.
+func (s *Session) forgetFed(p *path) {
+	f, through := p.feed, p.fed(p.feed.through-1)
+	if through == nil {
+		return
+	}
+	for keepFrom := through.At - f.least; f.sent.At(0).At < keepFrom; {
+		f.sent.Pop()
+	}
+}
+
+// steerBy passes a report on to the controller. sampled is the packet whose delay it has, or nil.
+func (s *Session) steerBy(p *path, r *steer.Report, sampled *fedPacket) {
+	f, u := p.feed, s.uplink(p.uplink)
+	since := func(count, last uint32) int { return min(max(int(int32(count-last)), 0), maxSteered) }
+	if extra := since(r.Counts.Extra, f.counts.Extra); extra > 0 {
+		u.control.Resent(s.now, extra)
+	}
+	copies := float64(since(r.Counts.Copies, f.counts.Copies)) * (1 - u.control.Loss().Measured())
+	var through rate.Stamp
+	if e := p.fed(f.through - 1); e != nil && e.charged {
+		through = e.Stamp
+		u.throughAt = max(u.throughAt, e.At)
+	}
+	u.control.Arrived(s.now, through, since(r.Counts.Delivered, f.counts.Delivered)+int(copies))
+
+	slow := s.now < f.slowTo // a path's own trouble says nothing about the link that all share
+	for _, first := range r.Firsts {
+		f.streak++
+		if !first.Lost {
+			f.streak = 0
+		}
+		if e := p.fed(p.unwrap(first.Number)); e != nil && e.charged && !slow {
+			u.control.Resolved(s.now, e.Stamp, f.streak)
+		}
+	}
+	if bytes := since(r.Counts.Train, f.counts.Train); bytes > 0 && !slow {
+		u.control.Timed(s.now, rate.Train{Bytes: float64(bytes), Took: min((r.Counts.TrainTook - f.counts.TrainTook).Duration(), time.Minute)})
+	}
+	if sampled != nil && sampled.charged && !slow {
+		s.steerByDelay(p, sampled.Stamp, uint32(r.Sample.Arrival)+f.clock)
+	}
+}
+
+func (s *Session) steerByDelay(p *path, e rate.Stamp, arrival uint32) {
+	u, least := s.uplink(p.uplink), p.feed.delay.Least()
+	siblings := func(o *path) bool { return o.steered() && o.uplink == p.uplink && o.feed.delay.Measured() }
+	for _, o := range s.paths {
+		if siblings(o) && s.standing(o) <= s.standing(p) {
+			least = min(least, o.feed.delay.Least())
+		}
+	}
+	if !u.measured {
+		u.measured = true
+		u.control.Start(least)
+	}
+	if u.control.Delayed(s.now, e, &p.feed.delay, least) {
+		for _, o := range s.paths {
+			if siblings(o) {
+				o.feed.delay.Rebase()
+			}
+		}
+	}
+	s.route.run.queue += (max(p.feed.delay.Queue-p.feed.delay.Noise, 0) - s.route.run.queue) / 16
+	if s.align(p, dated{e.At, arrival}) {
+		u.control.Queued(s.now, e, p.feed.delay.QueueOf(e.At, arrival))
+	}
+}
+
+// linkDelay returns the meter of the queue on p's link.
+func (p *path) linkDelay() *rate.Delay {
+	if p.feed != nil {
+		return &p.feed.delay
+	}
+	return &p.delay
+}

@@ -1,0 +1,156 @@
+package session
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"larchway.example/larchway/internal/base/steer"
+	"larchway.example/larchway/internal/session/rate"
+)
+
+// A steered path is a tls carrier whose relay holds nothing back (feed.go). It needs no window of its own, since
+// the controller paces it. Its peer still reads in order, so repair would wait behind the hole that it is
+// meant to fill. The relay repeats segments instead, as often as the exit orders for each packet.
+
+const (
+	// maxSteered bounds what waits behind holes at the client.
+	maxSteered = 4 << 20
+	// A segment is repeated until it makes a hole this rarely. A short flight waits for about ten.
+	holeRisk = 0.001
+	// A repeat costs as much as its packet, and counts repeatCost times against repair's share of the link.
+	// There is one fewer for each debtPerRepeat that this is overdrawn, and for each backlogPerRepeat short flights that wait.
+	repeatCost, debtPerRepeat, backlogPerRepeat = 2, 300 * time.Millisecond, 4
+	// A path is late once a packet that left behindBy later has arrived on another. One that stays so is avoided for slowFor.
+	behindBy, slowFor = 60 * time.Millisecond, 10 * time.Second
+	// pairedTrain lengthens a train that is timed by TCP's acknowledgements, which come for every second segment.
+	pairedTrain = 4
+)
+
+// hasRoom reports whether a packet would leave p's relay as soon as it came.
+func (p *path) hasRoom() bool {
+	return p.feed.total+MaxPacket+framing <= p.feed.edge && p.inflight < maxSteered
+}
+
+// sentFed remembers a packet that leaves on a path with a feed, and charges the controller if that paces it.
+func (s *Session) sentFed(p *path, packet outgoing) {
+	e := fedPacket{Stamp: rate.Stamp{At: s.now}}
+	if p.steered() && s.turns.ordered {
+		e.Stamp, e.charged = uplinkSender{}.sent(s, p, packet), true
+	}
+	p.feed.remember(e, packet.size-overhead+framing)
+}
+
+// paceSteered returns the choice of a steered path, if the controller lets the packet go.
+func (s *Session) paceSteered(p *path, next payload, protect bool) choice {
+	c := choice{protect: protect}
+	switch {
+	case next.haste != rate.Urgent && next.work == workStream:
+		s.route.alone[0] = p
+		c.path, c.bulk = s.pickBulk(s.route.alone[:], next.haste), true
+	case s.admits(next.haste):
+		c.path = p
+	}
+	return c
+}
+
+// continuesSteered reports whether a run may go on, on a path that is SelfPaced, which then carries bulk.
+func (s *Session) continuesSteered(p *path) bool {
+	if !p.steered() || !p.hasRoom() {
+		return false
+	}
+	p.pipe.bulkTo = p.next + 1
+	return true
+}
+
+// care returns how p's relay should send a packet.
+func (s *Session) care(p *path, d *draft) steer.Care {
+	switch {
+	case !p.steered() || !s.turns.ordered || s.allFreeze:
+		return steer.Governed
+	case !p.health.Proven():
+		return steer.Plain // a copy would come out of a censor's allowance
+	case p.pipe.reorders, d.filler, s.trickles():
+		return steer.Plain // nobody waits behind a hole
+	case s.tooSlowForCopies(), s.control.Loss().Bound() < leastLoss:
+		return steer.Plain
+	case d.lane == datagramLane && len(d.bytes) > MaxPacket/2:
+		return steer.Hurried // a video's copies would fill the link
+	case d.lane <= shortLane, !p.carriesBulk():
+		return s.repeated(len(d.bytes) + overhead)
+	case d.awaited:
+		return steer.Hurried
+	}
+	return steer.Plain
+}
+
+// repeated returns the care for a packet that a short flight or a call may wait for, and counts its copies as repair.
+func (s *Session) repeated(size int) steer.Care {
+	copies := int(math.Ceil(math.Log(holeRisk) / math.Log(min(s.control.Loss().Bound(), floodLoss))))
+	repeats, _ := steer.Repeated(copies - 1).Repeats()
+	repeats -= int(s.blocks.budget.Debt(s.now)/debtPerRepeat) + s.turns.classes[0].Len()/backlogPerRepeat
+	if repeats <= 0 {
+		return steer.Hurried
+	}
+	s.chargeRepair(repeatCost * repeats * size)
+	return steer.Repeated(repeats)
+}
+
+// repeats reports that p's relay repeats a short flight's segments, and that p is sure enough to need no copies on others.
+func (s *Session) repeats(p *path) bool {
+	return p.steered() && p.health.Proven() && !p.pipe.reorders && s.now-s.heardAt <= unsureAfter
+}
+
+// lastTier is that of a path to avoid.
+const lastTier = 1 << 16
+
+// tier returns by how many steps p's route is longer than that of the quickest steered one among the paths.
+func (s *Session) tier(p *path, paths []*path) int {
+	if !p.steered() {
+		return 0
+	}
+	if s.now < p.feed.slowTo {
+		return lastTier
+	}
+	own := p.feed.trunk + p.feed.least
+	quickest := own
+	for _, o := range paths {
+		if o.steered() && s.now >= o.feed.slowTo {
+			quickest = min(quickest, o.feed.trunk+o.feed.least)
+		}
+	}
+	return int((own - quickest) / (2 * pathSpread(quickest)))
+}
+
+// bulkTier orders the paths for bulk, which takes the quickest that short flights can spare.
+func (s *Session) bulkTier(p *path, paths []*path) int {
+	tier := s.tier(p, paths)
+	asQuick := func(o *path) bool { return o != p && s.tier(o, paths) == 0 }
+	if p.steered() && tier == 0 && !slices.ContainsFunc(paths, asQuick) {
+		return lastTier - 1
+	}
+	return tier
+}
+
+// emptiest returns the one of the quickest paths on which a packet has the fewest to wait for.
+func (s *Session) emptiest(paths []*path) *path {
+	return slices.MinFunc(paths, func(a, b *path) int {
+		return cmp.Or(cmp.Compare(s.tier(a, paths), s.tier(b, paths)), cmp.Compare(a.inflight, b.inflight))
+	})
+}
+
+// behindAt returns when a steered path will have fallen behind the others, unless its relay hears of more.
+func (s *Session) behindAt(p *path) Time {
+	oldest, through := p.fed(p.feed.through), s.uplink(p.uplink).throughAt
+	if oldest == nil || through < oldest.At+behindBy {
+		return Never
+	}
+	// The acknowledgement of a lone segment is delayed or lost, and then that of its resend may be.
+	trip := p.feed.delay.Least()
+	patience := trip + behindBy + time.Duration(8*s.control.Loss().Share()*float64(trip))
+	if through < oldest.At+patience {
+		return Never // the whole link may have stopped since
+	}
+	return oldest.At + patience
+}
