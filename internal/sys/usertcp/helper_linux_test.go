@@ -117,7 +117,7 @@ func TestAnAdoptedConnectionGoesOnWithAKernel(t *testing.T) {
 }
 
 func TestManyConnectionsShareFewRawSocketsAndEachHearsItsOwnPeer(t *testing.T) {
-	const connections = 260
+	const connections = 510
 	site := bedtest.Network(t, "open", testbed.NetworkConfig{Relays: 1}).Sites[0]
 	ln := testkit.Must(site.Host.Listen("tcp", site.Listen.String()))
 	defer ln.Close()

@@ -1,0 +1,49 @@
+# One controller paces tls carriers, by their relays' reports
+
+This replaces the governor of [tls beside a neighbour](tls-beside-a-neighbour.md) wherever a relay runs TCP itself, and the repeats that such a relay [chose by itself](repeats-ahead-of-loss.md).
+
+## The problem
+
+A byte on tls passed the session's window, the relay's governor and a TCP, and each kept a queue. The window had to cover the stalls of a reader that waits behind holes, so most of it lay at the relay, in front of every page.
+Each of a session's governors also decided alone whether to compete with a neighbour. For a phone with UDP blocked, pages took 2.1 s at p95 with 3% loss, where UDP takes 0.8 s. Beside a CUBIC download, fetch p99 was 12 s.
+
+The session's controller had been tried on tls, and failed because receipts show no loss and take each hole for a queue. Only the end of the connection sees segments, and a relay with the TCP helper is such an end.
+
+## The design
+
+The relay sends each packet as it comes, and reports ten times a round trip what became of its segments. The exit feeds those reports to the controller that its quic carriers use, and gives each packet a *care*, which says how often to repeat it.
+
+| Question | Answer | Why |
+|---|---|---|
+| How is a packet named? | By its join's slot and number, which the relay can read | A count of packets goes wrong at the first loss on the trunk, and with a second join |
+| What if a report is lost? | Its counts run from the start, and the rest is a sample | Nothing needs an acknowledgement |
+| Where does the care travel? | In the kind of the trunk's record | A full packet fills its datagram, and a separate order could be lost |
+| Which copy was acknowledged? | The echoed timestamp tells, if the segment came in order. Otherwise the acknowledgement only bounds the delay, and the estimate moves no further than it must | A link that short flights and their repeats had filled would otherwise give no sample |
+| Was the first copy lost? | It is judged when a later first copy arrives, unless it was repeated in between | Counting whatever is known favours the segments that arrived |
+| Is the queue an upload's? | The client's timestamps show the wait on the way back, if they count milliseconds | The controller needs the delay one way |
+| May the relay still hold a packet? | Its report has the room in the client's window, and the exit stays within that | A young connection's window is 64 KB |
+| Does the TCP end at the client? | Only once a receipt has come about as soon as TCP's acknowledgement | A proxy acknowledges at once, and the controller would flood it |
+| Has one path failed? | When a packet that left a round trip later has arrived on another | Short flights no longer have copies on every path |
+
+The governor remains for a relay with no helper, for a CDN, behind a box that reassembles, for an exit of an earlier release, and for every upload. Each case falls back by itself, since a packet with no care is governed.
+
+A relay now takes every direct carrier from the kernel, while it awaits the client's first message. A neighbour's queue loses almost nothing, so waiting for loss would miss that case.
+The limit of 1,024 such carriers is gone. A raw socket's filter now holds 500 and searches them in groups, and all their unacknowledged bytes share 512 MiB.
+
+## What each choice gained
+
+These are from the model, which runs the session and the relay's TCP on a virtual clock. It is the main job on three carriers, for three seeds of 30 s. Cells are fetch p90 and page p95 in ms, and the download in Mbit/s.
+
+| | 3% loss | 30% loss | The walk recording | 2 Mbit/s, 1% loss |
+|---|---|---|---|---|
+| The first whole version | 258; 1,013; 12.5 | 425; 2,127; 6.3 | 499; 2,149; 5.0 | 1,509; 15,229; 0.23 |
+| Pages on a path apart from the download (kept) | 256; 980; 12.6 | 429; 1,983; 6.8 | 473; 2,033; 5.1 | 1,925; 25,483; 0.17 |
+| Each packet of a short flight on the emptiest path, not all on one (kept) | 250; 985; 12.5 | 434; 1,989; 6.5 | 468; 2,152; 5.0 | 1,467; 14,534; 0.25 |
+| Repeats until a hole's risk is 0.03%, not 0.1% | 257; 987; 12.4 | the same | 546; 2,507; 4.3 | 1,484; 16,840; 0.24 |
+| Repeats limited to 12% of the rate, not 20% (15% was kept) | 259; 1,014; 12.6 | 489; 1,886; 6.6 | 504; 2,026; 5.2 | 1,255; 11,787; 0.35 |
+
+## Wrong guesses
+
+- We counted every copy of a repeated segment as arriving at the usual rate, those known to be lost too. The controller then saw up to 30% more arrive than it had sent.
+- We let a mere suspicion of a box that reassembles end the steering. Behind a policer that happened for seconds at a time.
+- The model's phone reported no duplicates, as kernels do. Its acknowledgements of repeats then passed for such a box, and fetch p90 at 22% loss was 671 ms in place of 484.
