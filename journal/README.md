@@ -88,11 +88,12 @@ An entry is *current* if no later one overturns its decision or finding. Otherwi
 | [Login without a clock](login-without-a-clock.md) | Telling a client from a prober | Current |
 | [TCP in user space](tcp-in-user-space.md) | Reading out of order, and sending without the kernel's backoff | Current |
 | [Calls over TCP](calls-over-tcp.md) | Collapsing resends for a peer that reads in order, and the fetches' gap | Partly replaced by [Repeats ahead of loss](repeats-ahead-of-loss.md) |
-| [Repeats ahead of loss](repeats-ahead-of-loss.md) | Three tries in a round trip | Current |
+| [Repeats ahead of loss](repeats-ahead-of-loss.md) | Three tries in a round trip | Partly replaced by [One controller for TCP](one-controller-for-tcp.md) |
 | [Leaving the kernel](leaving-the-kernel.md) | Moving a busy connection to user space, and root as its own helper | Current |
 | [tls on varying links](tls-on-varying-links.md) | A longer queue where the rate varies, and a failed try at competing | Partly replaced by [tls beside a neighbour](tls-beside-a-neighbour.md) |
 | [tls on a longer route](tls-on-a-longer-route.md) | Telling a new route from a queue, and faults on other untried links | Replaced by [tls beside a neighbour](tls-beside-a-neighbour.md) |
-| [tls beside a neighbour](tls-beside-a-neighbour.md) | Competing without running away, and why the session's controller cannot own tls | Current |
+| [tls beside a neighbour](tls-beside-a-neighbour.md) | Competing without running away, and why the session's controller cannot own tls | Partly replaced by [One controller for TCP](one-controller-for-tcp.md) |
+| [One controller for TCP](one-controller-for-tcp.md) | A relay reports its segments' fates, and the exit paces every carrier | Current |
 | [tls through a small bucket](tls-through-a-small-bucket.md) | Telling a policer's drops from a link's loss, by where in a burst they fall | Current |
 | [Copies on a thin uplink](copies-on-a-thin-uplink.md) | When a tls link is full, and a rule that hurt lossy links | Current |
 | [tls at 30% loss, measured again](tls-at-heavy-loss-again.md) | Why two measurements differed, and a lossy link that passed for a policer | Current |

@@ -66,9 +66,6 @@ type fedPacket struct {
 // steered reports that the uplink's controller paces p.
 func (p *path) steered() bool { return p.feed != nil && p.feed.reach == reachClient && !p.feed.blind }
 
-// proxied reports that p's last hop is a TCP that we can neither see nor steer.
-func (p *path) proxied() bool { return p.feed != nil && p.feed.reach == reachProxy }
-
 // fed returns what is remembered of a packet, or nil.
 func (p *path) fed(number uint64) *fedPacket {
 	f := p.feed

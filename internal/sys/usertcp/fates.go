@@ -208,7 +208,8 @@ func (t *fates) judgeBefore(witness *flight) {
 	for t.unjudged.Len() > 0 && (*t.unjudged.At(0)).firstPlace < witness.firstPlace {
 		f := t.unjudged.Pop()
 		copied := f.copies > 1 && f.secondPlace < witness.firstPlace
-		if r := &f.account.report; f.named && !(copied && f.guessed) && len(r.Firsts) < steer.MaxFirsts {
+		known := !copied || !f.guessed
+		if r := &f.account.report; f.named && known && len(r.Firsts) < steer.MaxFirsts {
 			r.Firsts = append(r.Firsts, steer.First{Number: f.number, Lost: copied || !f.arrived})
 		}
 	}
