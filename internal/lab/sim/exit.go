@@ -61,6 +61,7 @@ func (x *exitNode) start(warmUp time.Duration, emptyDisk bool) {
 	}
 	r.Hosted = exit.Host(exit.Config{Node: x.node}, exit.Environment{
 		Clock: lateClock{r}, Random: rand.NewPCG(w.Random.Uint64(), 0), Fleet: r, Mesh: r, Egress: r, Isolated: r.isolated, Ways: r.ways,
+		Notify: r.notify,
 	}, outbox{r})
 	r.after(w.between(0, heartbeat), r.beat)
 	x.run = r
@@ -119,6 +120,7 @@ func (o outbox) Add(to trunk.Route, packet []byte) {
 	r, m := o.w.relays[to.Relay-firstRelayID], carrier.Message{Type: carrier.Data, Exit: id, Payload: bytes.Clone(packet)}
 	r.after(trunkLag, func() {
 		if c := r.carrier(to.Carrier); c != nil && r.passes(m.Payload) {
+			r.tallySent(c, m)
 			c.down(m)
 		}
 	})

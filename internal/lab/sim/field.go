@@ -86,10 +86,10 @@ func (b *browser) play() {
 	b.began = w.Now
 	// A user of rank r is busy in proportion to 1/√r, which is Zipf's law with a mean of 1.
 	busyness := min(0.5/math.Sqrt(1-b.draws.Float64()), maxBusyness)
-	for _, at := range b.arrivals(busyness * fetchesASecond) {
+	for _, at := range arrivals(b.draws, busyness*fetchesASecond, visitLength) {
 		w.After(at, b.fetch)
 	}
-	for _, at := range b.arrivals(busyness * pagesASecond) {
+	for _, at := range arrivals(b.draws, busyness*pagesASecond, visitLength) {
 		sizes := rand.New(rand.NewPCG(b.draws.Uint64(), 0))
 		w.After(at, func() { b.page(sizes) })
 	}
@@ -103,10 +103,10 @@ func (b *browser) play() {
 	w.cutShort(b.client.run)
 }
 
-// arrivals returns random times through the visit.
-func (b *browser) arrivals(perSecond float64) (times []time.Duration) {
-	gap := func() time.Duration { return time.Duration(b.draws.ExpFloat64() / perSecond * float64(second)) }
-	for at := gap(); at < visitLength; at += gap() {
+// arrivals returns random times through a visit of that length.
+func arrivals(draws *rand.Rand, perSecond float64, length time.Duration) (times []time.Duration) {
+	gap := func() time.Duration { return time.Duration(draws.ExpFloat64() / perSecond * float64(second)) }
+	for at := gap(); at < length; at += gap() {
 		times = append(times, at)
 	}
 	return times

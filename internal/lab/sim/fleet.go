@@ -3,6 +3,7 @@ package sim
 import (
 	"crypto/ecdh"
 	"fmt"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"time"
@@ -26,9 +27,11 @@ type authority struct {
 	ranking fleet.Ranking // of all relays; see relaysOf
 	names   fleet.NameList
 	moves   int
-	retired []*fleet.Record // of exits
-	revoked []fleet.AccountID
-	expires time.Time // every account
+	// shuffled, unless zero, seeds an order of the relays for each account, as a real fleet has.
+	shuffled uint64
+	retired  []*fleet.Record // of exits
+	revoked  []fleet.AccountID
+	expires  time.Time // every account
 }
 
 func (w *world) build(p plan) {
@@ -64,6 +67,11 @@ func (w *world) relaysOf(a fleet.Account) fleet.Ranking {
 	if all := ranking.Ranked; len(all) > fleet.RelaysPerAccount {
 		first := int(a.ID) % len(all)
 		ranking.Ranked = slices.Concat(all[first:], all[:first])
+	}
+	if w.shuffled != 0 {
+		own := slices.Clone(ranking.Ranked)
+		rand.New(rand.NewPCG(w.shuffled, uint64(a.ID))).Shuffle(len(own), func(i, j int) { own[i], own[j] = own[j], own[i] })
+		ranking.Ranked = own
 	}
 	return ranking
 }

@@ -27,6 +27,7 @@ type relay struct {
 	draining bool
 	cutAt    time.Duration // when it was last cut off from an exit
 	widest   int           // the largest packet that its trunks pass, if not zero
+	tally    *advice.Tally // nil unless the fleet shares advice
 }
 
 func (r *relay) passes(packet []byte) bool { return r.widest == 0 || len(packet) <= r.widest }
@@ -57,6 +58,7 @@ func (r *relay) accept(c *wire) bool {
 		c.accepted = r.w.Now
 		c.route = trunk.Route{Relay: r.ID, Carrier: r.w.carriers}
 		r.carriers = append(r.carriers, c)
+		r.tallyAccepted(c)
 	}
 	return slices.Contains(r.carriers, c)
 }
@@ -67,6 +69,7 @@ func (r *relay) receive(c *wire, source netip.Addr, m carrier.Message) {
 	}
 	from := netip.AddrPortFrom(source, c.key.Client.Port()+c.port)
 	r.watch(c, from, m)
+	r.tallyReceived(c, source, m)
 	if m.Type == carrier.Moved {
 		c.source, c.knownPort = source, c.port
 	}
@@ -112,6 +115,7 @@ func (r *relay) forward(x *exitRun, arrive func()) {
 func (r *relay) drop(c *wire) {
 	if i := slices.Index(r.carriers, c); i >= 0 {
 		r.carriers = slices.Delete(r.carriers, i, i+1)
+		r.tallyEnded(c)
 		for _, x := range r.w.exits {
 			run := x.run
 			r.forward(run, func() { run.Closed(c.route) })
