@@ -94,6 +94,7 @@ func (p *Pilot) reviewAdvice(now Time) {
 		if expected == advice.Blocked && l.Expected != expected && l.Alive() {
 			l.Check(now)
 		}
+		l.SingledOut = p.situation(now).SingledOut(l.Relay.Addr)
 		l.Expected, l.Vouched = expected, p.situation(now).Vouched(l.Relay.Addr, l.Kind)
 		if l.Evasive && expected != advice.Blocked {
 			l.Expected, l.Vouched = advice.Unknown, false // what is known of its relay holds for other disguises

@@ -12,8 +12,8 @@ import (
 // out its first minute. The dials that then come free are enough, if it spends them on tls.
 // See journal/bugs/dials-after-udp-is-lost.md.
 func TestAClientThatLosesUDPKeepsToTCPThoughARelayFreezes(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
-	testkit.KnownIssue(t, `stood for over 45 s in \d+ of`, "a client that loses UDP, and whose first tls carrier freezes, spends its next dials on quic")
 	const seeds = 60
 	var long []float64
 	for seed := range uint64(seeds) {
@@ -31,11 +31,7 @@ func TestAClientThatLosesUDPKeepsToTCPThoughARelayFreezes(t *testing.T) {
 			long = append(long, stall)
 		}
 	}
-	// Today it happens in 13 seeds, for up to 81 s.
-	switch {
-	case len(long) > 20 || len(long) > 0 && slices.Max(long) > 120:
-		t.Fatalf("the stalls are far worse than the known issue's: %.0f s", long)
-	case len(long) > 2:
-		t.Fatalf("a stream stood for over 45 s in %d of %d seeds", len(long), seeds)
+	if len(long) > 2 || len(long) > 0 && slices.Max(long) > 120 {
+		t.Fatalf("a stream stood for over 45 s in %d of %d seeds: %.0f s", len(long), seeds, long)
 	}
 }

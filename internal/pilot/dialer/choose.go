@@ -20,6 +20,7 @@ import (
 // The cost of a way to a relay. The lowest wins.
 const (
 	costWorks       = 0
+	costLikely      = 0.5 // it does not freeze by another kind, and a censor's lists mostly hold addresses
 	costUnknown     = 1
 	costFrozeOthers = 2 // but in another disguise
 	costRested      = 3
@@ -99,10 +100,41 @@ func (s *Situation) cost(w *want, way ways.Way) (cost float64, rested Time) {
 	case !expected.Bad():
 		return costRested, s.Now
 	}
-	if rested = s.Now; expected.Bad() {
-		rested += time.Minute
+	switch {
+	case expected == advice.Freezes:
+		return costFreezes, s.Now + time.Minute
+	case expected == advice.Blocked:
+		return costBlocked, s.Now + time.Minute
+	case s.SingledOut(way.Addr):
+		return costFreezes, s.Now
+	case expected == advice.Works:
+		return costWorks, s.Now
+	case s.worksSomehow(way.Addr):
+		return costLikely, s.Now
 	}
-	return [...]float64{advice.Unknown: costUnknown, advice.Works: costWorks, advice.Freezes: costFreezes, advice.Blocked: costBlocked}[expected], rested
+	return costUnknown, s.Now
+}
+
+// SingledOut reports whether the fleet has found an address blocked for a kind that works at others. The word
+// on its other kinds may be older, since a tls carrier is blamed later than a quic one.
+func (s *Situation) SingledOut(addr netip.AddrPort) bool {
+	for kind := range s.kinds() {
+		works := func(r fleet.Relay) bool { return s.Directory.Advice(r.Addr, kind).Verdict == advice.Works }
+		if s.Directory.Advice(addr, kind).Verdict == advice.Blocked && slices.ContainsFunc(s.Directory.Relays(), works) {
+			return true
+		}
+	}
+	return false
+}
+
+// worksSomehow reports whether the fleet has seen carriers of some kind last at an address.
+func (s *Situation) worksSomehow(addr netip.AddrPort) bool {
+	for kind := range s.kinds() {
+		if s.Directory.Advice(addr, kind).Verdict == advice.Works {
+			return true
+		}
+	}
+	return false
 }
 
 // wear ranks a relay by how much a censor has seen of it. A censor blocks what it
@@ -110,12 +142,14 @@ func (s *Situation) cost(w *want, way ways.Way) (cost float64, rested Time) {
 // that freezes: a few kilobytes resume a session and bring new addresses.
 func (s *Situation) wear(r *fleet.Relay, kind carrier.Kind) float64 {
 	switch e, fleets := s.History.Record.At(s.Now, ways.PlaceOf(r)), s.Directory.Advice(r.Addr, kind).Verdict; {
-	case e != nil && e.Outcome == dial.Unreachable || fleets == advice.Blocked:
+	case e != nil && e.Outcome == dial.Unreachable || fleets == advice.Blocked || s.SingledOut(r.Addr):
 		return 2 * costBlocked
 	case e != nil && e.Outcome == dial.Froze || fleets == advice.Freezes:
 		return 1
 	case e != nil || s.History.downAtCDN(r) > 0:
 		return costBlocked
+	case s.worksSomehow(r.Addr):
+		return -costLikely
 	}
 	return 0
 }
@@ -157,6 +191,8 @@ func (s *Situation) bestWay(w *want, r *fleet.Relay) (best ways.Way, lowest floa
 func (s *Situation) choose(w *want) {
 	s.disguise(w)
 	relay, ready := s.best(w)
+	refuge := s.refuge(w)
+	w.relay = cmp.Or(w.relay, refuge)
 	if w.relay != nil {
 		relay, w.Victim = w.relay, cmp.Or(s.carrierTo(w.relay), w.Victim)
 	}
@@ -166,7 +202,7 @@ func (s *Situation) choose(w *want) {
 		s.disguise(w)
 		relay, ready = s.best(w)
 	}
-	if old := s.redial(w, relay); old != nil {
+	if old := s.redial(w, relay); old != nil && refuge == nil {
 		// A silent carrier may only be slow, and is then back before a new handshake is through. After a blackout
 		// it is the quickest way out, too. So it stays open beside the dial, until one of the two works.
 		relay, w.Victim = &old.Relay, old
@@ -195,7 +231,7 @@ func (s *Situation) choose(w *want) {
 // mayTryNextKind reports whether w can turn from an unanswered kind to a later one, at no cost of a live carrier.
 func (s *Situation) mayTryNextKind(w *want) bool {
 	spares := w.Victim == nil || !w.Victim.Alive()
-	return spares && !s.History.answered[w.Dial.Kind] && s.kindAfter(w.Dial.Kind) > w.Dial.Kind
+	return spares && !s.answered(w.Dial.Kind) && s.kindAfter(w.Dial.Kind) > w.Dial.Kind
 }
 
 // redial returns a useless carrier whose relay is to be dialled in place of free, which may be nil.
@@ -253,7 +289,7 @@ func (s *Situation) best(w *want) (best *fleet.Relay, ready Time) {
 			}
 			demerits++
 		}
-		if w.blocked && !w.Dial.Evasive {
+		if w.blocked && !w.Dial.Evasive && !s.flees(w) {
 			cost = s.wear(&r, kind)
 		}
 		if w.Dial.Evasive && !wears(way, w.Dial.Disguise) && s.Expect(r.Addr, way.Kind) != advice.Works {

@@ -55,6 +55,8 @@ type History struct {
 	errandInCall bool     // the last errand was
 	unmirrored   int      // fetches that have brought no file, since a carrier came up
 
+	udp udpLoss
+
 	everUp        bool
 	dialAnswered  bool                   // a dial has been answered since a carrier last came up
 	everCongested bool                   // the last dial was made behind a queue
@@ -104,6 +106,7 @@ type try struct {
 	stage    ways.Stage // that it has yet to pass
 	disguise carrier.Disguise
 	prompt   bool // its first packet was answered
+	refuge   bool // it went over TCP to a relay that had fallen silent over UDP
 	device   string
 	at       Time
 	patience time.Duration
@@ -169,7 +172,12 @@ func (h *History) Dialled(now Time, p *Plan, congested bool, luck uint64) {
 		return
 	}
 	next := try{Way: WayOf(&p.Dial), disguise: p.Dial.Disguise, device: p.Dial.Route.Device, at: now, patience: p.Dial.Patience}
-	h.tries = append(h.tries[max(len(h.tries)+1-maxTries, 0):], next)
+	if !overUDP(next.Kind) {
+		next.refuge = h.udp.dialled(&p.Dial.Relay)
+	}
+	if !p.Dial.Again { // whose silence is to be expected
+		h.tries = append(h.tries[max(len(h.tries)+1-maxTries, 0):], next)
+	}
 	u := h.on(p.Dial.Uplink)
 	u.dialled, u.fruitless = now, u.fruitless+1
 }
@@ -190,6 +198,13 @@ func (h *History) Answered(now Time, c *pool.Carrier) {
 		}
 	}
 	h.answered[c.Kind] = true
+	contrasts := func(t try) bool {
+		ignored := overUDP(t.Kind) && t.stage == ways.Answer && t.device == c.Route.Device
+		return ignored || t.refuge && t.Way == way
+	}
+	if h.everUp && !overUDP(c.Kind) && slices.ContainsFunc(h.tries, contrasts) {
+		h.udp.state = udpLost
+	}
 	// One answer says that this is no outage, however its handshake ends. More that
 	// lead nowhere come from something nearer, such as a transparent proxy.
 	if !h.dialAnswered {
@@ -215,6 +230,9 @@ func (h *History) Changed(now Time, p *pool.Pool, c *pool.Carrier, from pool.Sta
 			h.handshake = (cmp.Or(h.handshake, now-c.Dialled) + now - c.Dialled) / 2
 		}
 		h.attempts, h.tries, h.everUp, h.dialAnswered = 0, nil, true, false
+		if overUDP(c.Kind) {
+			h.udp = udpLoss{}
+		}
 		if from == pool.Dialing && h.silent.IsValid() {
 			h.Avoid(now, h.silent) // the link may well have been up for the dial before
 		}
@@ -227,6 +245,9 @@ func (h *History) Changed(now Time, p *pool.Pool, c *pool.Carrier, from pool.Sta
 		}
 	case c.State == pool.Failed:
 		h.lost, h.rtt = now, cmp.Or(c.RTT(), h.rtt)
+		if overUDP(c.Kind) {
+			h.udp.failed(p)
+		}
 		if !c.Confirmed && c.AnswerTime() > shortDial {
 			h.rtt = c.AnswerTime() // its first pong may have needed as long
 		}
@@ -373,7 +394,7 @@ func (h *History) Judged(now Time, p *pool.Pool, c *pool.Carrier, outcome dial.O
 		}
 		h.countFreezes(now, p, 1)
 	case dial.Unreachable:
-		if c.Unanswered() {
+		if c.Unanswered() && !c.Again { // or else its relay had failed before, and is the likelier cause
 			h.strike(now, way, ways.Answer, working(p, anyCarrier))
 			h.Record.NoteCut(now)
 			h.answered[c.Kind] = h.answered[c.Kind] && p.Any(func(o *pool.Carrier) bool { return o.Alive() && o.Kind == c.Kind })
@@ -419,7 +440,7 @@ func confirmed(c *pool.Carrier) bool { return c.Confirmed }
 func (h *History) NewNetwork() {
 	h.attempts, h.tries, h.device, h.errand = 0, nil, "", 0
 	clear(h.answered[:])
-	h.uplinks = nil
+	h.uplinks, h.udp = nil, udpLoss{}
 }
 
 // NewRelays says that the list of relays has changed, to the same effect, and which addresses it has gained.

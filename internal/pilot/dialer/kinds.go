@@ -25,8 +25,11 @@ const (
 	// costBlockedKind is added for a kind that this network has been seen to block.
 	costBlockedKind = 2
 	// costLossy is added for an ordered kind's quick dials on a lossy link, where an old flow's probes leave them no place to repeat.
-	// That is only where flows freeze, since blocked relays are then far likelier than blocked UDP.
+	// That is only where flows freeze and a lone carrier was lost, since a blocked relay is then far likelier than blocked UDP.
 	costLossy = 1.2
+	// When the carriers over UDP have fallen silent together, a dial over TCP gets past a block of UDP as well as one of their
+	// relays. So TCP has the lead, unless more SYNs than heavyLoss go unanswered. Then costSilent leaves UDP only the first quick dial.
+	heavyLoss, costSilent = 0.4, 1
 	// costDeaf is added for a kind whose dial would be given up before its answer could come.
 	costDeaf = 2
 	// mereChance is how unlikely loss must be to explain a kind's silence, before an outage leaves it.
@@ -130,13 +133,18 @@ func (s *Situation) objections(kind carrier.Kind) (n float64) {
 		n += 2
 	}
 	// An ordered kind is dialled only when the others fail, so it may have had no chance of an answer.
-	if h.anyAnswered() && !h.answered[kind] && !kind.Ordered() {
+	if h.anyAnswered() && !s.answered(kind) && !kind.Ordered() {
 		n++
 	}
 	if !s.advised(kind) {
 		n++
 	}
 	return n
+}
+
+// answered reports whether the last dial of a kind that told anything was answered.
+func (s *Situation) answered(kind carrier.Kind) bool {
+	return s.History.answered[kind] && (!overUDP(kind) || s.udp() != udpLost)
 }
 
 // likeliestKind is the kind to try first when no relay answers.
@@ -171,6 +179,9 @@ func (s *Situation) rescueKind(device string) carrier.Kind {
 		return kind
 	}
 	h, likeliest := s.History, s.likeliestKind()
+	if s.udp() == udpSilent && s.Pool.Loss() < heavyLoss {
+		likeliest = s.kindOver(carrier.TCP)
+	}
 	return s.cheapest(func(kind carrier.Kind) (cost float64) {
 		if kind == likeliest && (h.anyAnswered() || s.justProven(kind)) {
 			cost -= lead
@@ -180,7 +191,11 @@ func (s *Situation) rescueKind(device string) carrier.Kind {
 		if s.isBlocked(kind) {
 			cost += costBlockedKind
 		}
-		if kind.Ordered() && s.parked() && s.Pool.Lossy() && h.attempts < quickDials && s.Freezes() {
+		switch {
+		case h.attempts >= quickDials || !s.Freezes():
+		case s.udp() == udpSilent && overUDP(kind):
+			cost += costSilent
+		case s.udp() == udpWorks && kind.Ordered() && s.parked() && s.Pool.Lossy():
 			cost += costLossy
 		}
 		if s.deaf(kind) {
@@ -290,8 +305,9 @@ func (s *Situation) spareKind(hopeful int) (kind carrier.Kind) {
 	if s.lacksFallback() && !s.isBlocked(carrier.TLS) {
 		return carrier.TLS
 	}
-	// A second that is still shaking hands may never finish.
-	lone := hopeful == 1 || hopeful == 2 && s.Pool.Any(func(c *pool.Carrier) bool { return c.Kind.Ordered() && c.State == pool.Dialing })
+	// A start with a second carrier and a try of that kind could leave no place for a restart.
+	tight := s.History.count == 2 && s.Pool.Budget.Worst(s.Now).Free(s.Now) <= 2 && !s.Freezes()
+	canSpare := tight || !s.lacksSecond(hopeful)
 	for kind = range s.kinds() {
 		var works, trusted, trying bool
 		for _, c := range s.Pool.Carriers {
@@ -306,11 +322,24 @@ func (s *Situation) spareKind(hopeful int) (kind carrier.Kind) {
 		case trying:
 		case blocked && retry <= s.Now && hopeful >= 2:
 			return kind
-		case !blocked && s.advised(kind) && (!lone || s.History.answered[kind] || s.History.count == 2 && s.Pool.Budget.Worst(s.Now).Free(s.Now) <= 2):
+		case !blocked && s.advised(kind) && (canSpare || s.answered(kind)):
 			return kind
 		}
 	}
 	return kind
+}
+
+// lacksSecond reports whether only one of the hopeful carriers can be counted on. One that is still
+// shaking hands may never finish, and where flows freeze, one that is not trusted may not last.
+func (s *Situation) lacksSecond(hopeful int) bool {
+	shaking, trusted := false, 0
+	for _, c := range s.Pool.Carriers {
+		shaking = shaking || c.Kind.Ordered() && c.State == pool.Dialing
+		if c.Alive() && c.Trusted() {
+			trusted++
+		}
+	}
+	return hopeful == 1 || hopeful == 2 && shaking || trusted < 2 && s.Freezes()
 }
 
 // lookAgain gives up one carrier of a full set, now and then, to see whether a better

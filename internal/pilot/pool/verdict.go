@@ -75,7 +75,7 @@ func (p *Pool) patience(c *Carrier) time.Duration {
 		return congestedSilence
 	case !c.Kind.Ordered():
 		return failAfter
-	case c.filled > c.Heard-failAfter && !c.Validated:
+	case c.filled > c.Heard-failAfter && !c.Validated, c.SingledOut:
 		return 2 * failAfter
 	case c.Trusted():
 		return time.Minute
