@@ -266,6 +266,8 @@ func (p *Pool) pingGap(now Time, c *Carrier) (gap time.Duration, wanted bool) {
 		return 0, false
 	case c.misses == 0 && (c.checkBy > c.pinged || !p.InUse && c.watched > c.pinged):
 		return 0, true
+	case !checking && !wantPongs && p.awaitsLastPong(c):
+		return c.lastPongWait(), true
 	case c.Kind.Ordered() && p.slowTrip > 0:
 		return min(minGap, p.queuedGap(c)), true // its pings are on their way, and not behind a hole
 	case c.Kind.Ordered() && c.misses > 2 && now > c.Heard+timeout:
@@ -304,14 +306,24 @@ func (p *Pool) pingGap(now Time, c *Carrier) (gap time.Duration, wanted bool) {
 		gap = min(gap, timeout)
 	}
 	if !p.InUse && !checking && !wantPongs {
-		// An exchange ends only when its last ping is answered, so no jitter may send the next before that.
-		gap = max(gap, (c.latest+2*c.noise)*5/4)
+		gap = max(gap, c.lastPongWait())
 	}
 	// Dense retries begin in time for enough of them to be answered.
 	if last := min(c.failsAt(p.InUse), p.outageAt(now)-denseGap) - c.least; p.due(now, last-p.retrySpan()) && now < c.failsAt(p.InUse)-c.least {
 		gap = min(gap, max(p.retrySpan()/time.Duration(p.tries()), leastGap))
 	}
 	return gap, true
+}
+
+// lastPongWait is the gap that lets an idle session's exchange end. That needs
+// an answer to its last ping, so no jitter may send the next before it can come.
+func (c *Carrier) lastPongWait() time.Duration { return (c.latest + 2*c.noise) * 5 / 4 }
+
+// awaitsLastPong reports whether an idle session's carrier has been answered since its latest ping, which is still on
+// a long route. More retries would keep some ping on its way for ever. They go on only if that one may well be lost.
+func (p *Pool) awaitsLastPong(c *Carrier) bool {
+	arrives := c.Kind.Ordered() || !p.Lossy()
+	return !p.InUse && c.misses == 0 && c.least > longRoute && arrives
 }
 
 // shortLastCall reports whether c is to be pinged densely although there is a queue. On a lossy link, the few retries
