@@ -207,7 +207,7 @@ func (p *Pilot) Unsettled() bool {
 // SetRoutes says how the machine reaches each relay, the default route first. With
 // guessed, their NAT64 prefix has yet to be looked up. The Pilot keeps the map.
 func (p *Pilot) SetRoutes(now Time, routes map[netip.Addr][]dial.Route, guessed bool) {
-	changed := false
+	first, changed := p.routes == nil, false
 	for addr, ways := range routes {
 		old, known := p.routes[addr]
 		changed = changed || known && len(ways) > 0 && (len(old) == 0 || old[0] != ways[0])
@@ -236,6 +236,20 @@ func (p *Pilot) SetRoutes(now Time, routes map[netip.Addr][]dial.Route, guessed 
 		p.history.NewNetwork()
 		p.pool.Budget.Uplink.Rerouted(now)
 	}
+	p.history.Record.SetLocal(p.localAddress())
+	if (first || changed) && !p.pool.Any((*pool.Carrier).Alive) {
+		p.history.Record.Recall()
+	}
+}
+
+// localAddress returns the one from which the machine would reach the first of its relays that has a route.
+func (p *Pilot) localAddress() netip.Addr {
+	for _, r := range p.dir.Relays() {
+		if ways := p.routes[r.Addr.Addr()]; len(ways) > 0 {
+			return ways[0].Source
+		}
+	}
+	return netip.Addr{}
 }
 
 // addressDead reports whether the carriers on an address that is no longer the machine's choice have

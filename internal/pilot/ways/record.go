@@ -30,11 +30,14 @@ const (
 // zero value knows nothing. Its exported fields are its saved form.
 type Record struct {
 	Networks []Network `json:"networks"` // the present one first
+
+	local netip.Prefix // the machine's subnet now
 }
 
 // A Network is one way onto the internet, known by its public address range.
 type Network struct {
 	Range  netip.Prefix `json:"range,omitzero"` // zero until a relay has reported it
+	Local  netip.Prefix `json:"local,omitzero"` // the machine's own subnet there; see recall.go
 	Relays []Entry      `json:"relays"`
 	Traits []Strikes    `json:"traits,omitempty"` // the oldest first
 	Trials []Trial      `json:"trials,omitempty"` // likewise
@@ -96,7 +99,7 @@ func (r *Record) Locate(public netip.Addr) {
 	}
 	prefix, err := public.Prefix(bits)
 	if n := r.here(); err != nil || !n.Range.IsValid() || n.Range == prefix {
-		n.Range = prefix
+		n.Range, n.Local = prefix, r.local
 		return
 	}
 	found := Network{Range: prefix}
@@ -104,6 +107,7 @@ func (r *Record) Locate(public netip.Addr) {
 		found = r.Networks[i]
 		r.Networks = slices.Delete(r.Networks, i, i+1)
 	}
+	found.Local = r.local
 	r.Networks = slices.Insert(r.Networks, 0, found)
 	r.Networks = r.Networks[:min(len(r.Networks), maxNetworks)]
 }
@@ -172,5 +176,5 @@ func (r *Record) Shifted(d time.Duration) Record {
 			n.Trials[j].At += d
 		}
 	}
-	return Record{networks}
+	return Record{Networks: networks}
 }
