@@ -58,6 +58,22 @@ The missing failover showed only in the simulator: one real run at 4 s failed ov
 - Beyond 4.4 s a new client's first dials are too short, and the limit of six holds back the next for up to a minute. Beyond about 8 s no dial succeeds, though open carriers go on.
 - After a jump to 8 s, the dials of the first seconds can use up the minute's places. Spare carriers then may not send, and are closed once a NAT would have forgotten them.
 - At 2.2 s a tls carrier still has only 3 s, and a pause in a failover can cost a dial. The first request after a failover over tls can take two round trips.
-- An idle session on a slow link never stops pinging, because its retries begin before the first answer can come.
+- An idle session on a slow and lossy link hardly stops pinging; see below.
 
 **Tests.** `internal/pilot/slowroute_test.go` has each story for both kinds, for one relay and four, at 2.2 to 8 s. `internal/carrier/endpoint/slowlink_test.go` has the real handshakes.
+
+## An idle session that never stopped pinging
+
+An idle carrier's exchange ends when its last ping is answered. From a round trip of about 0.9 s, retries must leave before the first answer can come, so some ping was always on its way.
+Once a pong has come, the carrier now waits for the answer to its last ping. These are the packets of two idle minutes, before and after. A quick link sends 37.
+
+| Round trip | quic | tls | quic at 20% loss |
+|---|---|---|---|
+| 0.9 s | 548, 93 | 84, 82 | 1,702, 1,586 |
+| 1.3 s | 104, 104 | 2,913, 211 | 2,305, 2,494 |
+| 2.2 s | 3,435, 355 | 2,913, 347 | 2,465, 2,385 |
+| 3 s | 421, 395 | 1,317, 202 | 1,845, 1,824 |
+
+A lossy link is left as it was. There the last ping is often lost, and beyond 1.3 s no retry could be answered within the three seconds, so each such loss would fail a sound carrier. Sending the last ping in copies was not tried.
+
+**Tests.** `TestAnIdleSessionOnASlowLinkStopsPinging`, and `TestAnIdleSessionOnASlowAndLossyLinkStopsPinging`, which is expected to fail.
