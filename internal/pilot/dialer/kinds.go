@@ -306,11 +306,8 @@ func (s *Situation) spareKind(hopeful int) (kind carrier.Kind) {
 		return carrier.TLS
 	}
 	// A start with a second carrier and a try of that kind could leave no place for a restart.
-	tight := s.History.count == 2 && s.Pool.Budget.Worst(s.Now).Free(s.Now) <= 2 && !s.Freezes() && s.Pool.Any((*pool.Carrier).Trusted)
+	tight := s.History.count == 2 && s.Pool.Budget.Worst(s.Now).Free(s.Now) <= 2 && !s.Freezes()
 	canSpare := tight || !s.lacksSecond(hopeful)
-	if untried := s.History.lastOf[carrier.QUIC] < 0; untried && s.Pool.Any((*pool.Carrier).Trusted) {
-		canSpare = true
-	}
 	for kind = range s.kinds() {
 		var works, trusted, trying bool
 		for _, c := range s.Pool.Carriers {
@@ -342,7 +339,7 @@ func (s *Situation) lacksSecond(hopeful int) bool {
 			trusted++
 		}
 	}
-	return hopeful == 1 || hopeful == 2 && shaking || trusted < 2
+	return hopeful == 1 || hopeful == 2 && shaking || trusted < 2 && s.Freezes()
 }
 
 // lookAgain gives up one carrier of a full set, now and then, to see whether a better

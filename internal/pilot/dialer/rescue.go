@@ -36,16 +36,12 @@ const (
 // start tries each kind in turn, since UDP may be blocked.
 func (s *Situation) start() want {
 	uplink, device := s.uplink(s.History.attempts)
-	kind := s.rescueKind(device)
-	if len(s.History.Record.Entries()) == 0 { // nothing is known of any network
-		kind = [...]carrier.Kind{carrier.TLS, carrier.QUIC}[s.History.count]
-	}
-	w := s.in(Start, kind)
+	w := s.in(Start, s.rescueKind(device))
 	if w.uplink, w.Dial.Patience = uplink, longDial; w.Dial.Kind.FirstRepeat() < singleShot {
 		w.Dial.Patience = firstDial
 	}
 	if s.Pool.Any((*pool.Carrier).Unanswered) {
-		w.notBefore = s.History.last + dial.Gap
+		w.notBefore = s.History.last + firstDial
 	}
 	s.addErrand(&w)
 	return w
