@@ -28,22 +28,25 @@ func (w *world) idleSending() (packets int, longestPause time.Duration) {
 func TestAnIdleSessionOnASlowLinkStopsPinging(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
-	for _, rtt := range []string{"900ms", "1300ms", "2200ms", "3s"} {
-		for _, udp := range []string{"block-udp=false", "block-udp=true"} {
-			packets, pause := newWorld(t, "clean,rtt="+rtt+","+udp, 1).idleSending()
-			if packets > 500 || pause < 3*second {
-				t.Errorf("at %s with %s it sent %d packets in two minutes, and paused for %v at most", rtt, udp, packets, pause)
-			}
+	for _, link := range []string{
+		"rtt=900ms", "rtt=1300ms", "rtt=2200ms",
+		"rtt=900ms,block-udp=true", "rtt=1300ms,block-udp=true", "rtt=2200ms,block-udp=true", "rtt=3s,block-udp=true",
+	} {
+		packets, pause := newWorld(t, "clean,"+link, 1).idleSending()
+		if packets > 500 || pause < 3*second {
+			t.Errorf("with %s it sent %d packets in two minutes, and paused for %v at most", link, packets, pause)
 		}
 	}
 }
 
-func TestAnIdleSessionOnASlowAndLossyLinkStopsPinging(t *testing.T) {
-	testkit.KnownIssue(t, `it went on pinging`, "on a lossy link with a round trip of about a second or more, an idle session hardly stops pinging")
-	switch packets, _ := newWorld(t, "clean,rtt=1300ms,loss=20%", 1).idleSending(); {
-	case packets > 4000:
-		t.Errorf("%d packets in two minutes are far more than the known issue's 2,500", packets)
-	case packets > 1000:
-		t.Errorf("it went on pinging, with %d packets in two minutes", packets)
+func TestAnIdleSessionOnAVerySlowOrLossyLinkStopsPinging(t *testing.T) {
+	testkit.KnownIssue(t, `it went on pinging`, "an idle session hardly stops pinging over UDP at a round trip of 3 s, or of about a second with loss")
+	for link, ceiling := range map[string]int{"rtt=1300ms,loss=20%": 4000, "rtt=3s": 700} {
+		switch packets, pause := newWorld(t, "clean,"+link, 1).idleSending(); {
+		case packets > ceiling:
+			t.Errorf("with %s, %d packets in two minutes are over the ceiling", link, packets)
+		case packets > 1000 || pause < 3*second:
+			t.Errorf("with %s it went on pinging, with %d packets in two minutes", link, packets)
+		}
 	}
 }

@@ -58,7 +58,7 @@ The missing failover showed only in the simulator: one real run at 4 s failed ov
 - Beyond 4.4 s a new client's first dials are too short, and the limit of six holds back the next for up to a minute. Beyond about 8 s no dial succeeds, though open carriers go on.
 - After a jump to 8 s, the dials of the first seconds can use up the minute's places. Spare carriers then may not send, and are closed once a NAT would have forgotten them.
 - At 2.2 s a tls carrier still has only 3 s, and a pause in a failover can cost a dial. The first request after a failover over tls can take two round trips.
-- An idle session on a slow and lossy link hardly stops pinging; see below.
+- An idle session on a very slow link, or a slow and lossy one, hardly stops pinging; see below.
 
 **Tests.** `internal/pilot/slowroute_test.go` has each story for both kinds, for one relay and four, at 2.2 to 8 s. `internal/carrier/endpoint/slowlink_test.go` has the real handshakes.
 
@@ -76,4 +76,7 @@ Once a pong has come, the carrier now waits for the answer to its last ping. The
 
 A lossy link is left as it was. There the last ping is often lost, and beyond 1.3 s no retry could be answered within the three seconds, so each such loss would fail a sound carrier. Sending the last ping in copies was not tried.
 
-**Tests.** `TestAnIdleSessionOnASlowLinkStopsPinging`, and `TestAnIdleSessionOnASlowAndLossyLinkStopsPinging`, which is expected to fail.
+At 3 s over quic there is a second cause. The client wants a spare, and that dial waits both for a fresh pong and for no ping to be on its way, so it pings for ever and never dials.
+We let such a wait rely on the pings that had left already. The pauses then grew from 0.4 to 2.9 s, but the packets rose to 548, and to 827 at 2.2 s. That was not kept.
+
+**Tests.** `TestAnIdleSessionOnASlowLinkStopsPinging`, and `TestAnIdleSessionOnAVerySlowOrLossyLinkStopsPinging`, which is expected to fail.
