@@ -62,6 +62,8 @@ An entry is *current* if no later one overturns its decision or finding. Otherwi
 | [The tail of the search for a name](the-tail-of-the-search.md) | Why the last clients find a name late | Current |
 | [Tips and liars](tips-and-liars.md) | Keeping a few accounts from hiding a name that works | Current |
 | [Two uplinks](two-uplinks.md) | Leaving one, returning to it, and keeping a carrier ready on the other | Current |
+| [Time without a carrier](time-without-a-carrier.md) | Why people's fetches wait for a carrier, and which kind a newcomer dials first | Current |
+| [Recalling a network](recalling-a-network.md) | How a client knows where it is before its first dial | Current |
 | [A fallback over TCP](a-fallback-over-tcp.md) | Six answers to a block of UDP under a running client | Current |
 | [Ways to a relay](ways.md) | Kinds, ports, names and hellos as data, and the evidence against each | Current |
 | [Relays list endpoints](relays-list-endpoints.md) | Formats and ids that leave room for new kinds of carrier, and what one still needs | Current |
