@@ -56,6 +56,7 @@ That needs no root, and repeats exactly.`,
 	f.Lookup("seed").Usage = "seed of the faults, the load and the middlebox"
 	f.DurationVar(&config.For, "for", 2*time.Minute, "how long the faults go on")
 	f.IntVar(&config.Clients, "clients", 50, "number of clients")
+	f.IntVar(&config.HopUsers, "hop-users", 0, "make the last client a hop, with this many users who can reach nothing else")
 	f.BoolVar(&rootClients, "root-clients", false, rootClientsUsage)
 	f.IntVar(&config.Exits, "exits", 6, "number of exits")
 	f.IntVar(&config.Relays, "relays", 16, "number of relays")
@@ -78,7 +79,9 @@ That needs no root, and repeats exactly.`,
 			}
 			return nil
 		}
-		if simulate {
+		if simulate && config.HopUsers != 0 {
+			return errors.New("the simulator has no hop, so --hop-users needs real processes")
+		} else if simulate {
 			return replay(out, config, trace, required)
 		} else if trace {
 			return errors.New("--trace needs --simulate")

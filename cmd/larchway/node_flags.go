@@ -24,7 +24,9 @@ func addNodeFlags(f *pflag.FlagSet) {
 	f.String("addr", "", "public `ip:port`; a relay uses it for TCP and UDP, and an exit also uses the TCP port two above it")
 	f.StringSlice("machine", nil, "an `ip` of its own machine, if it sends from another than --addr, as behind a CDN or with IPv4 and IPv6; deploy.sh logs in to the first")
 	f.String("zone", "", "exit: where it runs; a session's standby goes in another zone if it can")
-	f.String("pool", "", "relay: only accounts in this pool learn of it")
+	f.String("pool", "", "relay: only accounts in this pool learn of it; in the pool hop:NAME it is a gate of that hop")
+	f.String("behind-hop", "", "relay: users reach it only through the hop with this `name`, at --hop-addr")
+	f.StringSlice("hop-addr", nil, "relay: a public `ip:port` of its hop; may be repeated, and two are faster than one")
 	f.String("server-name", "", "relay: the name that clients send in their TLS hello (default: a random one)")
 	f.String("cdn-host", "", "relay: with --behind-proxy, clients send only ordinary HTTP requests, for this `host`, which may differ from the server name")
 	f.String("fingerprint", "chrome", "relay: the browser whose hello tls carriers imitate: chrome or firefox")
@@ -71,6 +73,10 @@ func applyNodeFlag(f *pflag.FlagSet, flag *pflag.Flag, spec *authority.NodeSpec)
 		spec.Zone = text
 	case "pool":
 		spec.Pool = text
+	case "behind-hop":
+		spec.Hop = text
+	case "hop-addr":
+		spec.HopAddrs, err = parseEach(flag, nodefile.ParseAddr)
 	case "server-name":
 		spec.ServerName = strings.ToLower(text)
 	case "cdn-host":

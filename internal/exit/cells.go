@@ -33,6 +33,9 @@ func (c *cellPost) take(report []byte) {
 // passCells is a directory.Sessions.
 func (x *Exit) passCells(lists map[fleet.AccountID][]byte) (sightings []directory.Sighting) {
 	x.sessions.eachLive(func(s *live) {
+		if s.account.IsHop() { // it is told of no address but its gates'
+			return
+		}
 		now, c := x.now(), &s.told.cells
 		if list := lists[s.account.ID]; (list != nil || !c.invited) && len(list) <= session.MaxNote && !s.told.revoked {
 			c.invited = true

@@ -40,6 +40,7 @@ type flow struct {
 	finished bool // the client has closed it
 	// It is a look-up's if it has sent to the port of DNS, and to no other.
 	sentToDNS, sentElsewhere bool
+	inner                    *innerRoute // nil unless the flow is a hop's
 }
 
 func (s *live) onDatagram(now session.Time, id session.FlowID, p []byte) {
@@ -54,6 +55,10 @@ func (s *live) onDatagram(now session.Time, id session.FlowID, p []byte) {
 			return
 		}
 		s.lastOpen = now
+	}
+	to, permitted := f.routeForHop(to)
+	if !permitted {
+		return
 	}
 	s.countUp(len(payload))
 	f.usedAt = now
@@ -227,7 +232,13 @@ func (f *flow) charge(n int32) {
 func (f *flow) Deliver(p []byte) {
 	f.session.within(func(now session.Time) {
 		f.usedAt = now
-		_, payload, _ := dest.Decode(p)
+		from, payload, _ := dest.Decode(p)
+		if f.inner != nil {
+			p = f.inner.disguise(from, payload)
+		}
+		if p == nil {
+			return
+		}
 		_ = f.session.core.SendCounted(now, f.id, p, len(payload)) // one that is too long is dropped
 	})
 }

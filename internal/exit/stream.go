@@ -77,11 +77,14 @@ func (s *live) openStream(now session.Time, core *session.Stream) {
 	if len(user) == 1 {
 		core.SetUser(session.User(user[0]))
 	}
+	to, permitted := s.resolveForHop(to)
 	switch {
 	case err != nil || len(user) > 1:
 		st.reset(now, session.ReasonUnreachable, nothing)
 	case s.told.revoked:
 		st.reset(now, s.told.refusal, nothing)
+	case !permitted:
+		st.reset(now, session.ReasonForbidden, nothing)
 	case s.leaving.overdue(now):
 		st.reset(now, session.ReasonDrained, nothing)
 	case !s.admitsSocket(s.charged):

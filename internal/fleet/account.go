@@ -98,7 +98,7 @@ func (a Account) Validate() error {
 	if a.Devices > MaxDevices {
 		return fmt.Errorf("%d devices: the highest limit is %d", a.Devices, MaxDevices)
 	}
-	return checkLabel("pool", a.Pool)
+	return checkPool(a.Pool)
 }
 
 // An AccountKey is the seed of an account's Ed25519 key. The token names the

@@ -19,12 +19,14 @@ type Endpoint struct {
 	Addr netip.AddrPort
 	// Proxied says that a reverse proxy or a CDN answers there, so the relay does not see the client's address.
 	Proxied bool
+	// Hop names the hop that answers there, if one does.
+	Hop string
 }
 
 // Endpoints is a relay's list of endpoints, the preferred first. It is held as it travels,
 // so that it can be compared, and keeps what only a later release understands. Each is
 //
-//	kind (1) | length of the rest (1) | flags (1) | address, with endpointElsewhere | the kind's own fields
+//	kind (1) | length of the rest (1) | flags (1) | address, with endpointElsewhere | short name, with endpointAtHop | the kind's own fields
 //
 // The zero value is quic and then tls, both at the relay's own address.
 type Endpoints struct{ encoded string }
@@ -32,6 +34,7 @@ type Endpoints struct{ encoded string }
 const (
 	endpointProxied = 1 << iota
 	endpointElsewhere
+	endpointAtHop
 )
 
 var (
@@ -85,12 +88,19 @@ func (e Endpoint) add(b *cryptobyte.Builder) {
 	if e.Proxied {
 		flags |= endpointProxied
 	}
-	if !e.Addr.IsValid() {
-		b.AddUint8(flags)
-		return
+	if e.Addr.IsValid() {
+		flags |= endpointElsewhere
 	}
-	b.AddUint8(flags | endpointElsewhere)
-	addAddr(b, e.Addr)
+	if e.Hop != "" {
+		flags |= endpointAtHop
+	}
+	b.AddUint8(flags)
+	if e.Addr.IsValid() {
+		addAddr(b, e.Addr)
+	}
+	if e.Hop != "" {
+		addShort(b, e.Hop)
+	}
 }
 
 func (e *Endpoint) read(s *cryptobyte.String) bool {
@@ -100,7 +110,10 @@ func (e *Endpoint) read(s *cryptobyte.String) bool {
 		return false
 	}
 	e.Proxied = flags&endpointProxied != 0
-	return flags&endpointElsewhere == 0 || readAddr(&rest, &e.Addr)
+	if flags&endpointElsewhere != 0 && !readAddr(&rest, &e.Addr) {
+		return false
+	}
+	return flags&endpointAtHop == 0 || readShort(&rest, &e.Hop)
 }
 
 // decode takes an encoded list, and reports whether it is well formed.

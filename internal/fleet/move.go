@@ -65,7 +65,7 @@ func (s Signer) SignDelegation(d Delegation) ([]byte, error) {
 	if d.Range.Bits() < d.Range.Addr().BitLen()/4 {
 		return nil, fmt.Errorf("range %s: a relay may move within a /8 at most, or an IPv6 /32", d.Range)
 	}
-	if err := errors.Join(checkAddr(netip.AddrPortFrom(d.Range.Addr(), d.Port)), checkLabel("pool", d.Pool)); err != nil {
+	if err := errors.Join(checkAddr(netip.AddrPortFrom(d.Range.Addr(), d.Port)), checkPool(d.Pool)); err != nil {
 		return nil, err
 	}
 	return s.sign(forDelegation, func(b *cryptobyte.Builder) {

@@ -127,7 +127,7 @@ func (r *Record) validate() error {
 		}
 		return errors.Join(checkAddr(r.Exit.Addr), checkLabel("zone", r.Exit.Zone))
 	case r.Relay != nil:
-		return errors.Join(r.Relay.validate(), checkLabel("pool", r.Pool))
+		return errors.Join(r.Relay.validate(), checkPool(r.Pool))
 	}
 	return nil
 }

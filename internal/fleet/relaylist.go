@@ -14,6 +14,8 @@ type Ranking struct {
 	Ranked  []*Record // active, best first; those after RelaysPerAccount are substitutes
 	Retired []*Record
 	Short   bool // see Sparing
+	// Inner is where a hop's account may go. It is never told those addresses.
+	Inner InnerRelays
 
 	seed              uint64 // the account's
 	allRetired        map[relayTag]*Record

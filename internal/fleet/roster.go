@@ -31,6 +31,7 @@ type Roster struct {
 	exits   []candidate
 	relays  map[string][]candidate // active ones, by pool
 	retired map[string][]candidate // by pool, the latest first
+	inner   map[string]InnerRelays // by the pool of their hop
 
 	retiredByTag map[relayTag]*Record
 	retiredExits []*Record // by id; at most MaxRetired
@@ -43,7 +44,7 @@ type candidate struct {
 
 // NewRoster arranges the current records of a network's nodes.
 func NewRoster(key [32]byte, records []*Record) *Roster {
-	ro := &Roster{key: key, relays: map[string][]candidate{}, retired: map[string][]candidate{}, retiredByTag: map[relayTag]*Record{}}
+	ro := &Roster{key: key, relays: map[string][]candidate{}, retired: map[string][]candidate{}, inner: map[string]InnerRelays{}, retiredByTag: map[relayTag]*Record{}}
 	for _, r := range records {
 		c := candidate{r, ro.hash('n', r.Key().ID)}
 		switch {
@@ -55,6 +56,7 @@ func NewRoster(key [32]byte, records []*Record) *Roster {
 			ro.retired[r.Pool], ro.retiredByTag[r.Relay.tag()] = append(ro.retired[r.Pool], c), r
 		case r.Relay != nil:
 			ro.relays[r.Pool] = append(ro.relays[r.Pool], c)
+			ro.noteInner(r.Relay)
 		}
 	}
 	for _, pool := range ro.retired {
@@ -75,7 +77,7 @@ func (ro *Roster) Relays(a Account) (active, retired []*Record) {
 
 // Rank returns what Relays does, and the account's substitutes.
 func (ro *Roster) Rank(a Account) Ranking {
-	r := Ranking{seed: ro.hash('a', uint64(a.ID)), allRetired: ro.retiredByTag, retiredPool: ro.retired[a.Pool]}
+	r := Ranking{Inner: ro.inner[a.Pool], seed: ro.hash('a', uint64(a.ID)), allRetired: ro.retiredByTag, retiredPool: ro.retired[a.Pool]}
 	return r.among(ro.relays[a.Pool])
 }
 

@@ -15,7 +15,7 @@ import (
 
 // evidence feeds the relay's Tally, and publishes what it finds.
 type evidence struct {
-	// blind says that carriers come through a reverse proxy, whose address is all
+	// blind says that carriers come through a reverse proxy or a hop's exit, whose address is all
 	// that the relay sees. Exits then say where they are from.
 	blind bool
 	stop  context.CancelFunc
@@ -33,7 +33,8 @@ func (r *Relay) newEvidence(last netip.AddrPort) *evidence {
 	} else if !last.IsValid() {
 		tally.Forgetful()
 	}
-	return &evidence{began: time.Now(), blind: r.node.BehindProxy, tally: tally, done: make(chan struct{})}
+	hop, _ := r.node.Record.Relay.Hop()
+	return &evidence{began: time.Now(), blind: r.node.BehindProxy || hop != "", tally: tally, done: make(chan struct{})}
 }
 
 // Burned reports whether the relay's address is blocked for many of its users.

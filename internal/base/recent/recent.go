@@ -28,6 +28,12 @@ func (m *Map[K, V]) Get(key K) (value V, ok bool) {
 	return value, ok
 }
 
+// Delete forgets a key.
+func (m *Map[K, V]) Delete(key K) {
+	delete(m.newer, key)
+	delete(m.older, key)
+}
+
 // All yields the entries, the older half first. A key that was put again may come twice.
 func (m *Map[K, V]) All() iter.Seq2[K, V] {
 	return func(yield func(K, V) bool) {

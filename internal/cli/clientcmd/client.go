@@ -19,6 +19,7 @@ import (
 	"larchway.example/larchway/internal/front"
 	"larchway.example/larchway/internal/front/core"
 	"larchway.example/larchway/internal/front/daemon"
+	"larchway.example/larchway/internal/front/hop"
 	"larchway.example/larchway/internal/front/routes"
 	"larchway.example/larchway/internal/sys/usertcp"
 )
@@ -29,6 +30,7 @@ type clientFlags struct {
 	inviteFile, passwordFile, localAddr, dns string
 	forwards                                 []string
 	ruleFlags                                ruleFlags
+	hop                                      hop.Config // it has no ports unless the command is "hop"
 }
 
 func clientCommand() *cobra.Command {
@@ -68,17 +70,23 @@ relink, the file or variable counts again only once its link has changed.`,
 	return cmd
 }
 
-// addSessionFlags adds the flags that a client and a gateway have in common.
-func (f *clientFlags) addSessionFlags(cmd *cobra.Command) {
+// addAccountFlags adds the flags that every command with a session has.
+func (f *clientFlags) addAccountFlags(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&f.inviteFile, "invite-file", "", "read the invite from `FILE` (- for standard input)")
 	flags.StringVar(&f.StateDir, "state", "", stateUsage)
 	flags.StringVar(&f.EventsFile, "events", "", "append events to `FILE`, one JSON object a line")
-	f.ruleFlags.add(flags)
 	flags.StringVar(&f.localAddr, "local-addr", "", "dial relays from this `IP` address")
+	flags.Uint16Var(&f.Buffer, "buffer", daemon.DefaultBuffer, "let streams buffer up to this many `MiB` on a fast link; 20 suits a small device")
+}
+
+// addSessionFlags adds the flags that a client and a gateway have in common.
+func (f *clientFlags) addSessionFlags(cmd *cobra.Command) {
+	f.addAccountFlags(cmd)
+	flags := cmd.Flags()
+	f.ruleFlags.add(flags)
 	flags.TextVar(&f.Uplinks, "uplinks", f.Uplinks, "on a machine with several networks, the `MODE`: \"preferred\" uses another only while the first fails, \"standby\" keeps a carrier ready on it, and \"both\" adds their rates")
 	flags.StringSliceVar(&f.VPNs, "vpn", nil, "take this PPP `INTERFACE` for a VPN, and use no other uplink while the machine prefers it (repeatable; * is a wildcard)")
-	flags.Uint16Var(&f.Buffer, "buffer", daemon.DefaultBuffer, "let streams buffer up to this many `MiB` on a fast link; 20 suits a small device")
 }
 
 const (
@@ -119,6 +127,9 @@ func (f *clientFlags) run(ctx context.Context) error {
 		defer stop()
 	}
 	usertcp.HelpSelf()
+	if len(f.hop.Ports) > 0 {
+		return daemon.RunHop(ctx, f.Config, f.hop)
+	}
 	err := daemon.Run(ctx, f.Config)
 	if f.WholeDevice && routes.Blocked() {
 		f.Log.Printf("the kill switch is on; to go online without the tunnel, run %q", f.Unblock)

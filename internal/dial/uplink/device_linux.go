@@ -134,7 +134,8 @@ func defaultDevices(table string) (devices []string) {
 	return devices
 }
 
-func bindToDevice(c syscall.RawConn, device string) (err error) {
+// BindToDevice has a socket send and receive only on one interface.
+func BindToDevice(c syscall.RawConn, device string) (err error) {
 	outer := c.Control(func(fd uintptr) { err = syscall.BindToDevice(int(fd), device) })
 	return errors.Join(outer, err)
 }

@@ -16,7 +16,8 @@ func (*Finder) defaultUplinks(int) []dial.Route { return nil }
 // PPPLine is always empty on this system.
 func (*Finder) PPPLine() string { return "" }
 
-func bindToDevice(syscall.RawConn, string) error { return errors.ErrUnsupported }
+// BindToDevice is not supported on this system.
+func BindToDevice(syscall.RawConn, string) error { return errors.ErrUnsupported }
 
 // HoldPort does nothing, since only one uplink is used here.
 func (*Finder) HoldPort(syscall.RawConn, netip.Addr) {}

@@ -157,6 +157,6 @@ func (f *Finder) ControlFor(r dial.Route) Control {
 				return err
 			}
 		}
-		return bindToDevice(c, r.Device)
+		return BindToDevice(c, r.Device)
 	}
 }

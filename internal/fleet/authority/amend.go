@@ -27,7 +27,7 @@ func (a *Registrar) Amend(users []User, edit func(*fleet.Account)) error {
 			before := row.Apply(u.Account, 0)
 			after := before
 			edit(&after)
-			err := after.Validate()
+			err := errors.Join(after.Validate(), checkPoolChange(before, after))
 			if after.Pool != before.Pool && !checked[after.Pool] {
 				checked[after.Pool], err = true, errors.Join(err, a.checkServed(a.rosterOf(), after))
 			}

@@ -31,7 +31,7 @@ func (a *Authority) checkNode(n *Node) error {
 	if n.State == fleet.Retired {
 		return nil // wherever a seized relay has moved, it can be retired
 	}
-	if err := a.checkSpares(n); err != nil {
+	if err := cmp.Or(n.checkHopRole(), a.checkSpares(n)); err != nil {
 		return err
 	}
 	first, last := n.ports()
@@ -41,6 +41,9 @@ func (a *Authority) checkNode(n *Node) error {
 		}
 		if other.Name == n.Name {
 			return fmt.Errorf("there is already a node named %q; \"larchway node set\" writes its file again", n.Name)
+		}
+		if err := checkHopNeighbours(n, other); err != nil {
+			return err
 		}
 		// One CDN address can front many relays, told apart by their names.
 		shared := n.Settings.BehindProxy && other.Settings.BehindProxy && cmp.Or(n.CDNHost, n.ServerName) != cmp.Or(other.CDNHost, other.ServerName)

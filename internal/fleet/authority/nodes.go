@@ -39,6 +39,9 @@ type NodeSpec struct {
 	// turn, and then to what its hook gives in those ranges.
 	Spares     []netip.AddrPort `json:",omitempty"`
 	MoveWithin []netip.Prefix   `json:",omitempty"`
+	// Hop names the hop through which users reach an inner relay, at HopAddrs.
+	Hop      string           `json:",omitempty"`
+	HopAddrs []netip.AddrPort `json:",omitempty"`
 	// NewSecret asks for a new secret, and so for a new generated name and certificate.
 	NewSecret bool `json:"-"`
 
@@ -310,7 +313,7 @@ func (n *Node) relay() *fleet.Relay {
 func (n *Node) relayAs(d disguise) *fleet.Relay {
 	r := &fleet.Relay{
 		ID: n.ID, Addr: n.Addr, Secret: d.secret, Pin: n.Pin, ServerName: cmp.Or(n.ServerName, d.serverName),
-		Fingerprint: n.Fingerprint, Padding: carrier.DefaultPadding, Endpoints: fleet.UsualEndpoints(n.Settings.BehindProxy), CDNHost: n.CDNHost,
+		Fingerprint: n.Fingerprint, Padding: carrier.DefaultPadding, Endpoints: n.endpoints(), CDNHost: n.CDNHost,
 	}
 	if n.Padding != nil {
 		r.Padding = *n.Padding

@@ -47,7 +47,7 @@ func (c *core) setAccounts(now Time, accounts []fleet.Account, enrolled int) {
 		if a, known := c.numbers[account.ID]; known {
 			c.unsaved = c.unsaved || c.accounts[a].Link != account.Link
 			c.accounts[a], inService[a], expired[a] = account, !isExpired, isExpired
-		} else if !isExpired {
+		} else if !isExpired && !account.IsHop() { // a hop is told of no address but its gates'
 			c.enrol(account, class)
 		}
 	}

@@ -16,6 +16,9 @@ const linkWait = 8 * time.Second
 // Complete adds its account's addresses to an invite that has no relay, or whose relays are probably burned. Other links
 // stay as they are, so that clients of earlier releases can read them. With wait, a new account gets time for its first address.
 func (d *Distributor) Complete(ctx context.Context, invite *fleet.Invite, wait bool) {
+	if invite.Account.IsHop() {
+		return
+	}
 	if s := d.Summary(); len(invite.Relays) > 0 && (s == nil || !s.Besieged && !s.Outage) {
 		return
 	}

@@ -22,6 +22,7 @@ import (
 
 	"larchway.example/larchway/internal/base/ctxtime"
 	"larchway.example/larchway/internal/lab/check"
+	"larchway.example/larchway/internal/lab/load"
 	"larchway.example/larchway/internal/lab/schedule"
 	"larchway.example/larchway/internal/lab/testbed"
 )
@@ -34,10 +35,12 @@ const recovery = 130 * time.Second
 type Config struct {
 	testbed.Config
 	Clients int
-	For     time.Duration
-	Faults  []string  // some of schedule.Classes
-	Pace    float64   // multiplies the rate of every fault
-	Log     io.Writer // hears of progress, and of each fault that hits more than one client
+	// HopUsers, if not zero, is how many more clients can reach only a hop.
+	HopUsers int
+	For      time.Duration
+	Faults   []string  // some of schedule.Classes
+	Pace     float64   // multiplies the rate of every fault
+	Log      io.Writer // hears of progress, and of each fault that hits more than one client
 }
 
 // Schedule returns what decides the run's faults and load.
@@ -57,8 +60,9 @@ type Result struct {
 
 type run struct {
 	Config
-	bed     *testbed.Bed
-	targets map[string]*target
+	bed      *testbed.Bed
+	targets  map[string]*target
+	hopUsers []*load.User
 
 	routes    sync.Mutex // held through a partition, since Heal ends them all
 	addresses sync.Mutex
@@ -68,7 +72,7 @@ type run struct {
 // Run plays the plan and judges the history. An error beside a result means that
 // a node crashed or a client never worked again; broken promises are in the result.
 func Run(ctx context.Context, c Config) (*Result, error) {
-	if err := c.Schedule().Validate(); err != nil {
+	if err := errors.Join(c.Schedule().Validate(), c.makeRoomForHop()); err != nil {
 		return nil, err
 	}
 	temp, err := os.MkdirTemp("", "larchway-chaos-")
@@ -98,6 +102,7 @@ func Run(ctx context.Context, c Config) (*Result, error) {
 
 	result := new(Result)
 	err = r.play(ctx, result)
+	err = errors.Join(err, corruption(r.hopUsers))
 	for _, t := range r.targets {
 		if t.clock != nil {
 			err = errors.Join(err, t.clock.Correct())
@@ -119,8 +124,8 @@ func (r *run) addTargets(ctx context.Context, stepping string) error {
 		}
 	}
 	fmt.Fprintf(r.Log, "starting %d clients\n", r.Clients)
-	for range r.Clients {
-		c, err := r.bed.DefineClient(ctx)
+	for i := range r.Clients {
+		c, err := r.defineClient(ctx, i)
 		if err != nil {
 			return err
 		}
@@ -140,7 +145,7 @@ func (r *run) addTargets(ctx context.Context, stepping string) error {
 			return err
 		}
 	}
-	return nil
+	return r.addHopUsers(ctx)
 }
 
 func (r *run) play(ctx context.Context, result *Result) error {
@@ -155,6 +160,9 @@ func (r *run) play(ctx context.Context, result *Result) error {
 	users.Go(func() { result.Lag = probe.watch(loading, r.Log) })
 	for i, c := range r.bed.Clients {
 		users.Go(func() { play(loading, c.User(), r.Schedule().User(i)) })
+	}
+	for i, u := range r.hopUsers {
+		users.Go(func() { play(loading, u, r.Schedule().User(i%r.Clients)) })
 	}
 
 	start := time.Now()
@@ -186,9 +194,10 @@ func (r *run) play(ctx context.Context, result *Result) error {
 func (r *run) recover(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, recovery)
 	defer cancel()
-	stuck := make([]string, r.Clients)
+	clients := slices.Concat(r.bed.Clients, r.bed.HopUsers)
+	stuck := make([]string, len(clients))
 	var fetches sync.WaitGroup
-	for i, c := range r.bed.Clients {
+	for i, c := range clients {
 		fetches.Go(func() {
 			for u := c.User(); u.Fetch(ctx) != nil; {
 				if !ctxtime.Sleep(ctx, time.Second) {

@@ -70,7 +70,7 @@ func (r *run) do(ctx context.Context, s schedule.Step) error {
 
 func (r *run) aim(s schedule.Step, t *target) error {
 	text := s.Arg + " relay=" + t.Addr.String()
-	if t.Role == "client" {
+	if t.HasAccount() {
 		text = s.Arg + " subscriber=" + t.subscriber.String()
 	}
 	if s.For > 0 {

@@ -27,6 +27,8 @@ type Config struct {
 	OnMove func(*Node)
 	// CDN, if set, stands before each relay.
 	CDN *cdn.Habits
+	// Gates, if not zero, is how many of the relays are a hop's gates. One more is then its inner relay.
+	Gates int
 	// ExitFlags and RelayFlags are added to each "larchway node add".
 	ExitFlags, RelayFlags []string
 	Env                   []string // added to each node's environment
@@ -39,8 +41,12 @@ type Bed struct {
 	Exits   []*Node
 	Relays  []*Node
 	Clients []*Client
+	// Hop is nil until DefineHop.
+	Hop      *Client
+	HopUsers []*Client
 
-	config Config
+	config     Config
+	innerIndex int // in Relays
 }
 
 // Start sets a fleet up and returns once every node is ready.
@@ -65,6 +71,9 @@ func Start(ctx context.Context, c Config) (_ *Bed, err error) {
 }
 
 func (b *Bed) startFleet(ctx context.Context) error {
+	if err := b.placeHop(); err != nil {
+		return err
+	}
 	if _, err := b.Operate(ctx, "init", b.Net); err != nil {
 		return err
 	}
@@ -138,6 +147,9 @@ func (b *Bed) defineExit(ctx context.Context) (*Node, error) {
 	for _, prefix := range b.wiring.destinations() {
 		flags = append(flags, "--allow-dest", prefix.String())
 	}
+	if b.config.Gates > 0 {
+		flags = append(flags, "--allow-dest", b.Sites[b.innerIndex].Addr.String()+"/32")
+	}
 	b.Exits = append(b.Exits, n)
 	return n, b.define(ctx, n, append(flags, b.config.ExitFlags...))
 }
@@ -146,7 +158,7 @@ func (b *Bed) defineRelay(ctx context.Context, s Site) (*Node, error) {
 	n := b.newNode("relay", s.Host)
 	n.Addr = s.Public
 	b.Relays = append(b.Relays, n)
-	flags := s.listenFlag()
+	flags := append(s.listenFlag(), b.hopFlags(len(b.Relays)-1)...)
 	if b.config.CDN != nil {
 		var err error
 		if flags, err = b.startCDN(ctx, s); err != nil {
@@ -195,7 +207,11 @@ func (b *Bed) Relay(addr string) *Node {
 // origin got something that was not sent.
 func (b *Bed) Close() (err error) {
 	nodes := slices.Concat(b.Exits, b.Relays)
-	for _, c := range b.Clients {
+	clients := slices.Concat(b.Clients, b.HopUsers)
+	if b.Hop != nil {
+		clients = append(clients, b.Hop)
+	}
+	for _, c := range clients {
 		nodes = append(nodes, c.Node)
 	}
 	for _, n := range nodes {
@@ -206,7 +222,7 @@ func (b *Bed) Close() (err error) {
 		b.Box.Close() // so that the log does not show the teardown
 	}
 	// A client that outlived its exit would record a failover.
-	for _, c := range b.Clients {
+	for _, c := range clients {
 		if c.Process != nil {
 			c.Process.Kill()
 		}

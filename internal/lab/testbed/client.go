@@ -24,6 +24,7 @@ import (
 type Client struct {
 	*Node
 	EventsFile string
+	domestic   bool // it is a hop's user
 }
 
 // AddClient starts a client with a new account and any further flags. It
@@ -42,22 +43,35 @@ func (b *Bed) DefineClient(ctx context.Context, flags ...string) (*Client, error
 	if err != nil {
 		return nil, err
 	}
-	invite, err := b.Operate(ctx, "user", "add", b.Net, "--name", h.Name)
+	c, err := b.defineAccount(ctx, "client", h)
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{Node: b.newNode("client", h), EventsFile: filepath.Join(b.Dir, h.Name+".events.jsonl")}
-	c.File = filepath.Join(b.Dir, h.Name+".invite")
 	c.Addr = netip.AddrPortFrom(localhost, 1080)
 	if h.ns == nil {
 		c.Addr = netip.AddrPortFrom(localhost, b.freePorts())
 	}
-	c.Args = append([]string{"--invite-file", c.File, "--listen", c.Addr.String(), "--events", c.EventsFile}, flags...)
+	c.Args = append(append(c.Args, "--listen", c.Addr.String()), flags...)
 	if h.ns == nil && h.Addr != localhost {
 		c.Args = append(c.Args, "--local-addr", h.Addr.String())
 	}
 	b.Clients = append(b.Clients, c)
+	return c, nil
+}
+
+// defineAccount issues an account on some terms, for a command that is to run on a host.
+func (b *Bed) defineAccount(ctx context.Context, role string, h *Host, terms ...string) (*Client, error) {
+	invite, err := b.Operate(ctx, append([]string{"user", "add", b.Net, "--name", h.Name}, terms...)...)
+	if err != nil {
+		return nil, err
+	}
+	c := &Client{Node: b.newNode(role, h), EventsFile: filepath.Join(b.Dir, h.Name+".events.jsonl")}
+	c.File = filepath.Join(b.Dir, h.Name+".invite")
+	c.Args = []string{"--invite-file", c.File, "--events", c.EventsFile}
 	b.onClose(func() error { // after the process is killed, which is registered later
+		if c.domestic {
+			return nil
+		}
 		lines, err := c.EventLines()
 		return errors.Join(err, history.ReadEvents(c.Name, bytes.NewReader(lines), b.History.Add))
 	})
@@ -89,10 +103,11 @@ func (b *Bed) RunCommand(ctx context.Context, c *Client, cmd *exec.Cmd) error {
 // origin, and into the history.
 func (c *Client) User() *load.User {
 	n := c.Host.network
-	return &load.User{
-		Dial: load.SOCKS5(c.Addr.String(), c.Host.Dial), Origin: n.Origin.Addr(),
-		Stats: new(load.Stats), Name: c.Name, History: n.History,
+	u := &load.User{Dial: load.SOCKS5(c.Addr.String(), c.Host.Dial), Origin: n.Origin.Addr(), Stats: new(load.Stats), Name: c.Name}
+	if !c.domestic {
+		u.History = n.History
 	}
+	return u
 }
 
 // EventLines returns the event log, without a line that is still being written.

@@ -21,7 +21,7 @@ import (
 type Node struct {
 	Name     string
 	ID       uint16 // a server's node id
-	Role     string // the command that it runs: exit, relay or client
+	Role     string // the command that it runs: exit, relay, client or hop
 	Host     *Host
 	Addr     netip.AddrPort   // a server's public address, or a client's proxy
 	Spares   []netip.AddrPort // those that a relay began with
@@ -48,6 +48,9 @@ func (b *Bed) newNode(role string, h *Host) *Node {
 	}
 	return h.node
 }
+
+// HasAccount reports whether the node is a client or a hop, and so no server.
+func (n *Node) HasAccount() bool { return n.Role == "client" || n.Role == "hop" }
 
 // Start runs the node with whatever is in its state folder.
 func (n *Node) Start() error {
@@ -76,7 +79,7 @@ func (n *Node) Ready(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	return n.Process.Await(ctx, func() error {
-		if n.Role != "client" {
+		if !n.HasAccount() {
 			_, err := n.Get(ctx, "/healthz")
 			return err
 		}
@@ -177,8 +180,8 @@ func (n *Node) Crashed() error {
 func (n *Node) record(kind string, over bool) {
 	r := history.Record{Fault: &history.Fault{Kind: kind, Role: n.Role, Target: n.Name, Over: over}}
 	switch n.Role {
-	case "client":
-		r.Client = n.Name
+	case "client", "hop":
+		r.Client, r.Fault.Role = n.Name, "client"
 	case "exit":
 		r.Fault.Exits = []uint16{n.ID}
 	case "relay":

@@ -72,7 +72,7 @@ func (c *Conn) sibling() (*Conn, error) {
 	if err := share("", "", c.sys.raw); err != nil {
 		return nil, err
 	}
-	return listen(net.ListenConfig{Control: share}, c.LocalAddr().String())
+	return ListenWith(net.ListenConfig{Control: share}, c.LocalAddr().String())
 }
 
 func control(raw syscall.RawConn, f func(fd int) error) error {

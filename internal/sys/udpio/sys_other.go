@@ -23,6 +23,9 @@ func (*Conn) join(*loop.Loop) error { return nil }
 // AnswerAsDialled does nothing on this system.
 func AnswerAsDialled([]*Conn) {}
 
+// Forget does nothing on this system.
+func (*Conn) Forget(netip.AddrPort) {}
+
 // StampArrivals does nothing on this system.
 func (c *Conn) StampArrivals() error { return nil }
 

@@ -75,9 +75,10 @@ func wrap(udp *net.UDPConn, server bool) (*Conn, error) {
 }
 
 // Listen opens a server's socket on addr, a host and port.
-func Listen(addr string) (*Conn, error) { return listen(net.ListenConfig{}, addr) }
+func Listen(addr string) (*Conn, error) { return ListenWith(net.ListenConfig{}, addr) }
 
-func listen(lc net.ListenConfig, addr string) (*Conn, error) {
+// ListenWith is Listen with options for the socket.
+func ListenWith(lc net.ListenConfig, addr string) (*Conn, error) {
 	pc, err := lc.ListenPacket(context.Background(), "udp", addr)
 	if err != nil {
 		return nil, err

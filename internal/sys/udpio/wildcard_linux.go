@@ -37,6 +37,15 @@ func AnswerAsDialled(group []*Conn) {
 	}
 }
 
+// Forget drops what AnswerAsDialled has noted of a peer.
+func (c *Conn) Forget(peer netip.AddrPort) {
+	if d := c.sys.dialled; d != nil {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.byPeer.Delete(peer)
+	}
+}
+
 func (d *dialled) note(peer netip.AddrPort, local netip.Addr) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
