@@ -21,8 +21,8 @@ const (
 	warmUp = 90 * time.Second
 )
 
-// Browsing is what each of many users does.
-var Browsing = load.Mix{Fetches: 1, Pages: 0.1}
+// Browsing is what each of many users does. It comes to 0.2 Mbit/s.
+var Browsing = load.Mix{Fetches: 0.5, Pages: 1.0 / 15}
 
 // Config describes a run. The network's policy is that of the border.
 type Config struct {

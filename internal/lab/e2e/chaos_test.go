@@ -34,3 +34,25 @@ func TestAShortChaosKeepsEveryPromise(t *testing.T) {
 		_ = result.Table(t.Output())
 	}
 }
+
+func TestAHopsUsersComeThroughChaos(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	bedtest.NeedNamespaces(t)
+	if testkit.RanApart(t) {
+		return
+	}
+	c := chaos.Config{Clients: 2, HopUsers: 4, For: 30 * time.Second, Pace: 6, Log: t.Output()}
+	c.Faults = []string{"flows", "weather", "relays", "exits", "partitions", "clients"}
+	c.Binary, c.Exits, c.Relays, c.Seed = bedtest.Binary(t), 3, 9, 1
+	c.Policy, c.Dir = must(middlebox.Parse("clean,loss=10%,freeze=25%")), filepath.Join(t.ArtifactDir(), "run")
+	stalls := bedtest.WatchStalls(t)
+	result, err := chaos.Run(t.Context(), c)
+	if err != nil {
+		t.Error(err)
+	}
+	if result != nil && stalls.WithoutExcusedStalls(t, result.Report).Err("P5.apart") != nil {
+		t.Error("a promise was broken, or not put to the test")
+		_ = result.Table(t.Output())
+	}
+}
