@@ -124,7 +124,12 @@ func (k MirrorKey) Open(file []byte) (asOf uint64, list, cells []byte, err error
 
 // In an invite: the number of mirrors (1) | each: address, short URL, short pin | key (16), if there are any.
 
+// addMirrors leaves them out of a hop's link, whoever has made it. A mirror may be on a node's machine.
 func (inv *Invite) addMirrors(b *cryptobyte.Builder) {
+	if inv.Account.IsHop() {
+		b.AddUint8(0)
+		return
+	}
 	b.AddUint8(uint8(len(inv.Mirrors)))
 	for _, m := range inv.Mirrors {
 		addAddr(b, m.Addr)

@@ -1,0 +1,91 @@
+package setup
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/authority"
+	"larchway.example/larchway/packaging"
+)
+
+// A Hop is what a network has for one.
+type Hop struct {
+	Inner []*authority.Node
+	Ports []string // at which users reach those
+}
+
+// FindHop returns the hop with a name, if the network has its relays.
+func FindHop(a *authority.Authority, name string) (h Hop, err error) {
+	hasGate := false
+	for _, n := range a.InService() {
+		hasGate = hasGate || n.Pool == fleet.GatePool(name)
+		if n.Hop != name {
+			continue
+		}
+		h.Inner = append(h.Inner, n)
+		for _, addr := range n.HopAddrs {
+			h.Ports = append(h.Ports, strconv.Itoa(int(addr.Port())))
+		}
+	}
+	slices.Sort(h.Ports)
+	h.Ports = slices.Compact(h.Ports)
+	switch {
+	case !hasGate:
+		return h, fmt.Errorf(`the hop %q has no gate: first add a relay abroad with "larchway node add --pool %s"`, name, fleet.GatePool(name))
+	case h.Inner == nil:
+		return h, fmt.Errorf(`the hop %q has no inner relay: first add one abroad with "larchway node add --behind-hop %[1]s --hop-addr IP:443"`, name)
+	}
+	return h, nil
+}
+
+// CheckHop reports why the server cannot be that hop.
+func (s *Server) CheckHop(h Hop) error {
+	if s.HasNodes() || s.facts["network"] != nil {
+		return errors.New("the server has had nodes, whose files name the exits. A hop needs a server of its own")
+	}
+	for _, port := range h.Ports {
+		if s.facts.has("port", port) {
+			return fmt.Errorf("another program on the server has port %s: stop it, or change the inner relay's --hop-addr", port)
+		}
+	}
+	for _, n := range h.Inner {
+		for _, addr := range n.HopAddrs {
+			if addr.Addr() == s.Addr {
+				return nil
+			}
+		}
+	}
+	return fmt.Errorf("users are sent to %v, and this server is at %s. Give its public address with --addr, or change the inner relay's --hop-addr", h.Inner[0].HopAddrs, s.Addr)
+}
+
+// startHop keeps the operator's own lines in hop.env. It restarts a hop only if something has changed, since that cuts its users' connections.
+const startHop = `cd /etc/larchway
+touch hop.env hop.invite
+{ grep -v '^PORTS=' hop.env || true; echo "PORTS=$ports"; } >hop.env.new
+for file in hop.env hop.invite; do
+	[ "$(sort $file)" = "$(sort $file.new)" ] || changed=true
+	mv $file.new $file
+done
+systemctl daemon-reload
+! $changed || systemctl try-restart larchway-hop
+systemctl enable --now larchway-hop
+`
+
+// StartHop has the installed program serve as a hop. The link is all that the server learns of the network.
+func (s *Server) StartHop(h Hop, invite *fleet.Invite, upgraded bool) error {
+	if _, err := s.run("mkdir -p -m 700 /etc/larchway"); err != nil {
+		return err
+	}
+	if err := s.put(unitFolder+"larchway-hop.service", "644", packaging.HopUnit); err != nil {
+		return err
+	}
+	if err := s.put("/etc/larchway/hop.invite"+staged, "600", []byte(invite.String()+"\n")); err != nil {
+		return err
+	}
+	_, err := s.run(alone + fmt.Sprintf("mv /etc/larchway/hop.invite%s /etc/larchway/hop.invite.new\nports=%s changed=%t\n", staged, strings.Join(h.Ports, ","), upgraded) + startHop)
+	return err
+}

@@ -1,0 +1,51 @@
+package setup_test
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/lab/testbed/bedtest"
+)
+
+func TestSetupInstallsAHopThatLearnsOnlyItsGates(t *testing.T) {
+	testkit.Long(t)
+	w := newWorld(t)
+	const gate, inner, hop = "11.22.2.2", "11.22.3.2", "11.22.4.2"
+	for n := 1; n <= 4; n++ {
+		w.addServer(n, false)
+	}
+	net := filepath.Join(w.folder, "larchway-net")
+	operate := func(args string) string {
+		out, _ := w.must(bedtest.Binary(w), strings.Fields(args)...)
+		return out
+	}
+	w.setUp("ada@" + first)
+	w.refuses("hop ada@"+hop+" --name h1", "has no gate")
+	add := "node add " + net + " --role relay --hide-from-scans --out " + w.folder
+	operate(add + "/g1.toml --name g1 --addr " + gate + ":443 --pool hop:h1")
+	operate(add + "/i1.toml --name i1 --addr " + inner + ":443 --pool friends --behind-hop h1 --hop-addr " + hop + ":443," + hop + ":8443")
+	w.setUp("ada@" + gate + " --relay-only")
+	w.refuses("hop ada@"+gate+" --name h1", "a server of its own")
+	w.refuses("hop ada@"+inner+" --name h1", "users are sent to")
+	w.setUp("ada@" + inner + " --relay-only")
+
+	var pids []string
+	for range 2 {
+		if out, said := w.setUp("hop ada@" + hop + " --name h1"); out != "" || !strings.Contains(said, "logged in to i1 through the hop") {
+			t.Errorf("it printed %q, or did not reach the inner relay", out)
+		}
+		pids = append(pids, w.onServer(hop, "cat /run/units/larchway-hop"))
+	}
+	if pids[0] != pids[1] {
+		t.Error("a second run restarted the hop")
+	}
+	w.connect(operate("user add " + net + " --name ada --pool friends"))
+	if from := w.fetch(); from != first {
+		t.Errorf("the site saw %q", from)
+	}
+	if found := w.onServer(hop, "grep -rlF -e "+first+" -e "+inner+" /etc/larchway /var/lib/larchway-hop /run/units || true"); found != "" {
+		t.Errorf("the hop has another node's address in %s", found)
+	}
+}
