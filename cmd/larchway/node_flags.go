@@ -27,6 +27,7 @@ func addNodeFlags(f *pflag.FlagSet) {
 	f.String("pool", "", "relay: only accounts in this pool learn of it; in the pool hop:NAME it is a gate of that hop")
 	f.String("behind-hop", "", "relay: users reach it only through the hop with this `name`, at --hop-addr")
 	f.StringSlice("hop-addr", nil, "relay: a public `ip:port` of its hop; may be repeated, and two are faster than one")
+	f.Bool("hop-udp", false, "relay: offer quic through its hop too, which needs \"hop --udp\"; it is slower unless TCP to the hop is poor")
 	f.String("server-name", "", "relay: the name that clients send in their TLS hello (default: a random one)")
 	f.String("cdn-host", "", "relay: with --behind-proxy, clients send only ordinary HTTP requests, for this `host`, which may differ from the server name")
 	f.String("fingerprint", "chrome", "relay: the browser whose hello tls carriers imitate: chrome or firefox")
@@ -77,6 +78,8 @@ func applyNodeFlag(f *pflag.FlagSet, flag *pflag.Flag, spec *authority.NodeSpec)
 		spec.Hop = text
 	case "hop-addr":
 		spec.HopAddrs, err = parseEach(flag, nodefile.ParseAddr)
+	case "hop-udp":
+		spec.HopUDP, err = f.GetBool(flag.Name)
 	case "server-name":
 		spec.ServerName = strings.ToLower(text)
 	case "cdn-host":

@@ -72,6 +72,7 @@ for another server adds that to the network, and clients learn of it by themselv
 	f.StringVar(&r.program, "program", "", "the `file` of Larchway for the server's system and processor (default: this program)")
 	f.BoolVar(&r.upgrade, "upgrade", false, "replace the program on a server that has one, and reload its nodes")
 	r.addFlags(cmd)
+	cmd.AddCommand(setupHopCommand(cmd))
 	return cmd
 }
 

@@ -13,11 +13,6 @@ import (
 	"larchway.example/larchway/internal/fleet/setup"
 )
 
-func init() {
-	parent, _, _ := root.Find([]string{"setup"}) // setup.go is initialised first
-	parent.AddCommand(setupHopCommand(parent))
-}
-
 // A hopSetup is one call of "larchway setup hop".
 type hopSetup struct {
 	setupRun

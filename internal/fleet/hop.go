@@ -46,25 +46,27 @@ func checkPool(pool string) error {
 	return checkLabel("pool", pool)
 }
 
-// EndpointsAtHop returns the list of an inner relay: quic and tls at each of the hop's addresses, of which there is one at least.
-func EndpointsAtHop(hop string, addrs []netip.AddrPort) Endpoints {
+// EndpointsAtHop returns the list of an inner relay: tls, and with udp quic too, at each of the hop's addresses. There must be one at least.
+func EndpointsAtHop(hop string, addrs []netip.AddrPort, udp bool) Endpoints {
 	var list []Endpoint
 	for _, addr := range addrs {
-		for _, kind := range []carrier.Kind{carrier.QUIC, carrier.TLS} {
-			list = append(list, Endpoint{Kind: kind, Addr: addr, Proxied: true, Hop: hop})
+		if udp {
+			list = append(list, Endpoint{Kind: carrier.QUIC, Addr: addr, Proxied: true, Hop: hop})
 		}
+		list = append(list, Endpoint{Kind: carrier.TLS, Addr: addr, Proxied: true, Hop: hop})
 	}
 	return ListEndpoints(list[0], list[1:]...)
 }
 
 // Hop undoes EndpointsAtHop. The name is empty unless r is an inner relay.
-func (r *Relay) Hop() (name string, addrs []netip.AddrPort) {
+func (r *Relay) Hop() (name string, addrs []netip.AddrPort, udp bool) {
 	for e := range r.listed() {
 		if e.Hop != "" && !slices.Contains(addrs, e.Addr) {
 			name, addrs = e.Hop, append(addrs, e.Addr)
 		}
+		udp = udp || e.Hop != "" && e.Kind == carrier.QUIC
 	}
-	return name, addrs
+	return name, addrs, udp
 }
 
 // InnerRelays has the addresses of one hop's inner relays, by the ports at which users reach them.
@@ -72,7 +74,7 @@ type InnerRelays map[uint16]netip.AddrPort
 
 // noteInner lists r for its hop's account, if it is an inner relay.
 func (ro *Roster) noteInner(r *Relay) {
-	hop, addrs := r.Hop()
+	hop, addrs, _ := r.Hop()
 	for _, addr := range addrs {
 		pool := GatePool(hop)
 		if ro.inner[pool] == nil {

@@ -33,7 +33,7 @@ func (r *Relay) newEvidence(last netip.AddrPort) *evidence {
 	} else if !last.IsValid() {
 		tally.Forgetful()
 	}
-	hop, _ := r.node.Record.Relay.Hop()
+	hop, _, _ := r.node.Record.Relay.Hop()
 	return &evidence{began: time.Now(), blind: r.node.BehindProxy || hop != "", tally: tally, done: make(chan struct{})}
 }
 

@@ -16,7 +16,7 @@ func hopCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "hop [LINK]",
 		Short: "Carry other users' connections abroad, from a server inside the country",
-		Long: `Take users' connections on public ports, TCP and UDP, and carry them unread to a relay
+		Long: `Take users' connections on public ports, and carry them unread to a relay
 abroad. The link must be of an account in a hop's pool. It is given as for "larchway client",
 and "larchway status" shows the session.
 
@@ -40,6 +40,7 @@ Whoever owns or rents this machine can be identified. Read docs/hop.md first.`,
 	f.addAccountFlags(cmd)
 	flags := cmd.Flags()
 	flags.StringSliceVar(&ports, "port", nil, "serve users on this `[IP:]PORT`, which an inner relay's --hop-addr names (repeatable)")
+	flags.BoolVar(&f.hop.UDP, "udp", false, "take UDP on those ports as well as TCP, for an inner relay with --hop-udp")
 	flags.StringVar(&f.hop.UsersOn, "users-on", "", "serve and answer users only on this `INTERFACE` (Linux)")
 	flags.StringVar(&f.hop.LeaveBy, "leave-by", "", "reach the gates only by this `INTERFACE`, such as a satellite link's (Linux)")
 	return cmd

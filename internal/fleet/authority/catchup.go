@@ -288,7 +288,7 @@ func (n *Node) at(r *fleet.Record) *Node {
 	} else {
 		next.Addr, next.Fingerprint, next.Padding, next.Pin = r.Relay.Addr, r.Relay.Fingerprint, new(r.Relay.Padding), n.ownPin(r.Relay)
 		next.Settings.BehindProxy, next.CDNHost = r.Relay.Proxied(), r.Relay.CDNHost
-		next.Hop, next.HopAddrs = r.Relay.Hop()
+		next.Hop, next.HopAddrs, next.HopUDP = r.Relay.Hop()
 		switch name := r.Relay.ServerName; {
 		case n.Seed == nil || name != n.Record.Relay.ServerName && name != n.cover(r.Relay).Name():
 			next.ServerName = name

@@ -224,7 +224,7 @@ func (a *Authority) Recover(path string) error {
 		signed := n.Record.Relay
 		n.ServerName, n.Pin, n.Spares, n.MoveWithin = "", n.ownPin(signed), file.Spares(), file.Ranges()
 		n.Settings.BehindProxy, n.CDNHost = signed.Proxied(), signed.CDNHost
-		n.Hop, n.HopAddrs = signed.Hop()
+		n.Hop, n.HopAddrs, n.HopUDP = signed.Hop()
 		if renamed := !latest && signed.ServerName != file.Record.Relay.ServerName; !renamed && !file.NameIsMadeUp() {
 			n.ServerName = file.Record.Relay.ServerName
 		} else if renamed && signed.ServerName != n.cover(signed).Name() {

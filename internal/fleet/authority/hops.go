@@ -21,7 +21,7 @@ func (n *NodeSpec) IsInner() bool { return n.Hop != "" }
 
 func (n *Node) endpoints() fleet.Endpoints {
 	if n.IsInner() && len(n.HopAddrs) > 0 {
-		return fleet.EndpointsAtHop(n.Hop, n.HopAddrs)
+		return fleet.EndpointsAtHop(n.Hop, n.HopAddrs, n.HopUDP)
 	}
 	return fleet.UsualEndpoints(n.Settings.BehindProxy)
 }
@@ -33,6 +33,8 @@ func (n *Node) checkHopRole() error {
 		return errors.New("a hop's gate or inner relay cannot serve cells")
 	case n.IsInner() != (len(n.HopAddrs) > 0):
 		return errors.New("behind-hop and hop-addr go together")
+	case n.HopUDP && !n.IsInner():
+		return errors.New("hop-udp is for a relay with behind-hop")
 	case !n.IsInner():
 		return nil
 	case n.Role != fleet.RoleRelay:

@@ -123,7 +123,7 @@ func TestAnotherCopyOfTheFolderKeepsARelayBehindItsHop(t *testing.T) {
 	testkit.Check(t, a.LogNodes())
 	pull(older, atAnExit(a))
 	file := testkit.Must(older.ChangeNode("i1", "", func(*NodeSpec, *fleet.State) error { return nil }))
-	if hop, addrs := file.Record.Relay.Hop(); hop != "h1" || len(addrs) != 1 {
+	if hop, addrs, _ := file.Record.Relay.Hop(); hop != "h1" || len(addrs) != 1 {
 		t.Errorf("signed again, the relay is behind %q at %v", hop, addrs)
 	}
 }

@@ -45,7 +45,7 @@ func (n *Node) fields(d *disguise) map[string]any {
 		"name": &n.Name, "seed": &n.Seed, "addr": &n.Addr, "machine": &n.Machine, "zone": &n.Zone, "pool": &n.Pool,
 		"server-name": &n.ServerName, "fingerprint": &n.Fingerprint, "padding": &n.Padding, "pin-cert": &n.Pin, "cdn-host": &n.CDNHost,
 		"spare": &n.Spares, "move-within": &n.MoveWithin, givenState: &n.State, "vacating": &n.Vacating,
-		"behind-hop": &n.Hop, "hop-addr": &n.HopAddrs,
+		"behind-hop": &n.Hop, "hop-addr": &n.HopAddrs, "hop-udp": &n.HopUDP,
 		"unsure": &n.Unsure, "edited": &n.Edited, "secret": &d.secret, "signed name": &d.serverName,
 	}
 }

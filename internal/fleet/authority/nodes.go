@@ -42,6 +42,10 @@ type NodeSpec struct {
 	// Hop names the hop through which users reach an inner relay, at HopAddrs.
 	Hop      string           `json:",omitempty"`
 	HopAddrs []netip.AddrPort `json:",omitempty"`
+	// HopUDP offers users quic there too, which spares them TCP's stalls on their own link. It is off by default, since
+	// quic inside the hop's session downloads many times more slowly than tls, and clients would prefer it.
+	// Turn it on where TCP to the hop is cut, or loses much; see journal/domestic-hop.md.
+	HopUDP bool `json:",omitempty"`
 	// NewSecret asks for a new secret, and so for a new generated name and certificate.
 	NewSecret bool `json:"-"`
 

@@ -16,6 +16,7 @@ import (
 type Hop struct {
 	Inner []*authority.Node
 	Ports []string // at which users reach those
+	UDP   bool     // one of them offers quic
 }
 
 // FindHop returns the hop with a name, if the network has its relays.
@@ -26,7 +27,7 @@ func FindHop(a *authority.Authority, name string) (h Hop, err error) {
 		if n.Hop != name {
 			continue
 		}
-		h.Inner = append(h.Inner, n)
+		h.Inner, h.UDP = append(h.Inner, n), h.UDP || n.HopUDP
 		for _, addr := range n.HopAddrs {
 			h.Ports = append(h.Ports, strconv.Itoa(int(addr.Port())))
 		}
@@ -64,8 +65,9 @@ func (s *Server) CheckHop(h Hop) error {
 
 // startHop keeps the operator's own lines in hop.env. It restarts a hop only if something has changed, since that cuts its users' connections.
 const startHop = `cd /etc/larchway
+mv "hop.invite$staged" hop.invite.new
 touch hop.env hop.invite
-{ grep -v '^PORTS=' hop.env || true; echo "PORTS=$ports"; } >hop.env.new
+{ grep -v -e '^PORTS=' -e '^UDP=' hop.env || true; echo "PORTS=$ports"; echo "UDP=$udp"; } >hop.env.new
 for file in hop.env hop.invite; do
 	[ "$(sort $file)" = "$(sort $file.new)" ] || changed=true
 	mv $file.new $file
@@ -86,6 +88,7 @@ func (s *Server) StartHop(h Hop, invite *fleet.Invite, upgraded bool) error {
 	if err := s.put("/etc/larchway/hop.invite"+staged, "600", []byte(invite.String()+"\n")); err != nil {
 		return err
 	}
-	_, err := s.run(alone + fmt.Sprintf("mv /etc/larchway/hop.invite%s /etc/larchway/hop.invite.new\nports=%s changed=%t\n", staged, strings.Join(h.Ports, ","), upgraded) + startHop)
+	variables := fmt.Sprintf("staged=%s ports=%s udp=%t changed=%t\n", staged, strings.Join(h.Ports, ","), h.UDP, upgraded)
+	_, err := s.run(alone + variables + startHop)
 	return err
 }

@@ -46,7 +46,7 @@ func RunHop(ctx context.Context, config Config, users hop.Config) error {
 	}
 	news := make(core.News, 1)
 	session.OnEvent = news.After(session.OnEvent)
-	keeper, err := core.StartClient(session)
+	keeper, err := core.StartClient(ctx, session)
 	if err != nil {
 		return err
 	}
@@ -74,7 +74,7 @@ func RunHop(ctx context.Context, config Config, users hop.Config) error {
 	defer serving.Wait()
 	serving.Go(func() { front.Serve(ctx, control, proxy.Handler(tunnel, address.Password, commands)) })
 	serving.Go(func() { watch(ctx, current, news, page, config.Log) })
-	config.Log.Printf("serving users on %v, TCP and UDP", users.Ports)
+	config.Log.Printf("serving users on %v", users.Ports)
 	ports.Serve(ctx, front.Listener{Most: front.ConnsPerStream * c.StreamLimit(), Crowded: crowd.note}, tunnel)
 	return nil
 }

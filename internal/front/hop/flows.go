@@ -56,7 +56,7 @@ func newFlows(network front.Network, us *users) *flows {
 }
 
 // serve passes on a port's datagrams until ctx ends.
-func (fs *flows) serve(ctx context.Context, p port) {
+func (fs *flows) serve(ctx context.Context, p *port) {
 	defer context.AfterFunc(ctx, func() { p.udp.Close() })()
 	_ = p.udp.Serve(func(batch []udpio.Packet) { // it ends only when closed
 		for _, packet := range batch {

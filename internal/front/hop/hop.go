@@ -20,8 +20,11 @@ import (
 
 // Config says where users reach a hop.
 type Config struct {
-	// Ports are served for TCP and UDP. Each leads to the inner relay that the operator has given its number.
+	// Each of Ports leads to the inner relay that the operator has given its number.
 	Ports []netip.AddrPort
+	// UDP serves them for UDP too, which an inner relay with hop-udp needs. It is off by default, since datagrams take up
+	// to half of the session ahead of the users' turns. Turn it on with hop-udp; see journal/domestic-hop.md.
+	UDP bool
 	// UsersOn, if set, is the only interface on which users are served, and by which they are answered.
 	UsersOn string
 	// LeaveBy, if set, is the only interface by which the session's carriers leave.
@@ -30,13 +33,13 @@ type Config struct {
 
 // A Hop has its ports open.
 type Hop struct {
-	ports []port
+	ports []*port
 	users users
 }
 
 type port struct {
 	tcp   *net.TCPListener
-	udp   *udpio.Conn
+	udp   *udpio.Conn // nil without Config.UDP
 	inner dest.Addr
 }
 
@@ -62,12 +65,10 @@ func Open(ctx context.Context, config Config, session *client.Config) (*Hop, err
 	}
 	h := new(Hop)
 	for _, addr := range config.Ports {
-		p, err := openPort(ctx, listener, addr)
-		if err != nil {
+		if err := h.openPort(ctx, listener, addr, config.UDP); err != nil {
 			h.Close()
 			return nil, fmt.Errorf("--port: %w", err)
 		}
-		h.ports = append(h.ports, p)
 	}
 	return h, nil
 }
@@ -81,29 +82,34 @@ func CheckInvite(link string) error {
 	return err
 }
 
-func openPort(ctx context.Context, listener net.ListenConfig, addr netip.AddrPort) (port, error) {
-	family := ""
+func (h *Hop) openPort(ctx context.Context, listener net.ListenConfig, addr netip.AddrPort, udp bool) error {
+	network := "tcp"
 	if addr.Addr().Is4() {
-		family = "4" // or 0.0.0.0 would open IPv6 as well
+		network = "tcp4" // or 0.0.0.0 would open IPv6 as well
 	}
-	tcp, err := listener.Listen(ctx, "tcp"+family, addr.String())
+	tcp, err := listener.Listen(ctx, network, addr.String())
 	if err != nil {
-		return port{}, err
+		return err
 	}
-	udp, err := udpio.ListenWith(listener, addr.String())
-	if err != nil {
-		tcp.Close()
-		return port{}, err
+	p := &port{tcp: tcp.(*net.TCPListener), inner: dest.Addr{Name: fleet.InnerHost, Port: addr.Port()}}
+	h.ports = append(h.ports, p)
+	if !udp {
+		return nil
 	}
-	udpio.AnswerAsDialled([]*udpio.Conn{udp})
-	return port{tcp: tcp.(*net.TCPListener), udp: udp, inner: dest.Addr{Name: fleet.InnerHost, Port: addr.Port()}}, nil
+	if p.udp, err = udpio.ListenWith(listener, addr.String()); err != nil {
+		return err
+	}
+	udpio.AnswerAsDialled([]*udpio.Conn{p.udp})
+	return nil
 }
 
 // Close frees the ports.
 func (h *Hop) Close() {
 	for _, p := range h.ports {
 		p.tcp.Close()
-		p.udp.Close()
+		if p.udp != nil {
+			p.udp.Close()
+		}
 	}
 }
 
@@ -115,7 +121,9 @@ func (h *Hop) Serve(ctx context.Context, room front.Listener, network front.Netw
 	serving.Go(func() { flows.expire(ctx) })
 	for _, p := range h.ports {
 		serving.Go(func() { room.Serve(ctx, p.tcp, h.streamHandler(network, p.inner)) })
-		serving.Go(func() { flows.serve(ctx, p) })
+		if p.udp != nil {
+			serving.Go(func() { flows.serve(ctx, p) })
+		}
 	}
 }
 

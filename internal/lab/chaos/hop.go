@@ -25,7 +25,7 @@ func (c *Config) makeRoomForHop() error {
 	if least := hopGates + 1 + leastOtherRelays; c.HopUsers < 0 || c.Relays < least {
 		return fmt.Errorf("a hop needs a user or more, and %d relays in all", least)
 	}
-	c.Gates = hopGates
+	c.Gates, c.HopUDP = hopGates, true
 	return nil
 }
 

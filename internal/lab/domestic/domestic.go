@@ -43,6 +43,7 @@ func Run(ctx context.Context, c Config) (_ load.Result, err error) {
 		return load.Result{}, errors.New("a run needs a user and some time")
 	}
 	c.Gates, c.Relays, c.Phones, c.Crowded = gates, gates+1, true, c.Users > 1
+	c.HopUDP = c.UDP || c.GreedyUDP
 	bed, err := testbed.Start(ctx, c.Config)
 	if err != nil {
 		return load.Result{}, err

@@ -29,7 +29,7 @@ import (
 // fleetWithHop has an ordinary relay, an inner one, two gates, and a hop that has not started.
 func fleetWithHop(t *testing.T, flags ...string) *testbed.Bed {
 	t.Parallel()
-	bed := bedtest.Fleet(t, "clean", testbed.Config{NetworkConfig: testbed.NetworkConfig{Seed: 1, Relays: 4, Phones: true}, Gates: 2})
+	bed := bedtest.Fleet(t, "clean", testbed.Config{NetworkConfig: testbed.NetworkConfig{Seed: 1, Relays: 4, Phones: true}, Gates: 2, HopUDP: true})
 	must(bed.DefineHop(t.Context(), flags...))
 	return bed
 }

@@ -29,6 +29,8 @@ type Config struct {
 	CDN *cdn.Habits
 	// Gates, if not zero, is how many of the relays are a hop's gates. One more is then its inner relay.
 	Gates int
+	// HopUDP has the hop pass quic carriers too.
+	HopUDP bool
 	// ExitFlags and RelayFlags are added to each "larchway node add".
 	ExitFlags, RelayFlags []string
 	Env                   []string // added to each node's environment

@@ -50,7 +50,7 @@ func (b *Bed) hopFlags(index int) []string {
 	case index > b.innerIndex:
 		return []string{"--pool", fleet.GatePool(hopName)}
 	}
-	flags := []string{"--pool", HopUsersPool, "--behind-hop", hopName}
+	flags := []string{"--pool", HopUsersPool, "--behind-hop", hopName, fmt.Sprint("--hop-udp=", b.config.HopUDP)}
 	for _, addr := range HopAddrs {
 		flags = append(flags, "--hop-addr", addr.String())
 	}
@@ -71,7 +71,7 @@ func (b *Bed) DefineHop(ctx context.Context, flags ...string) (*Client, error) {
 	for _, addr := range HopAddrs {
 		hop.Args = append(hop.Args, "--port", strconv.Itoa(int(addr.Port())))
 	}
-	hop.Args = append(hop.Args, flags...)
+	hop.Args = append(append(hop.Args, fmt.Sprint("--udp=", b.config.HopUDP)), flags...)
 	b.Hop = hop
 	return hop, errors.Join(
 		h.ns.IP("link add %[1]s type bridge\naddress add %[2]s/16 dev %[1]s\nlink set %[1]s up", DomesticDevice, hop.Addr.Addr()),
