@@ -389,7 +389,7 @@ func (r *setupRun) report(cmd *cobra.Command, invited bool) error {
 	var ports []netip.AddrPort
 	for _, n := range r.nodes {
 		if n.Role == fleet.RoleRelay {
-			fmt.Fprintf(w, "  the relay %s on port %d, TCP and UDP, for everyone\n", n.Name, n.Addr.Port())
+			fmt.Fprintf(w, "  the relay %s on port %d, TCP and UDP, for %s\n", n.Name, n.Addr.Port(), callersOf(n))
 			if redirect, ok := n.Redirect(); ok {
 				fmt.Fprintf(w, "  its redirect on port %d, TCP, which makes it look like an ordinary web server\n", redirect.Port())
 			}
@@ -435,7 +435,7 @@ func (r *setupRun) reportExitAddr(w io.Writer) {
 func (r *setupRun) checkRelays(cmd *cobra.Command) {
 	w := cmd.ErrOrStderr()
 	for _, n := range r.nodes {
-		if n.Role != fleet.RoleRelay {
+		if n.Role != fleet.RoleRelay || n.IsInner() { // "setup hop" checks that, once there is a way to it
 			continue
 		}
 		switch err := r.server.CheckLogins(cmd.Context(), n.Record.Relay); {

@@ -138,3 +138,14 @@ func (r *hopSetup) checkHop(cmd *cobra.Command) error {
 	}
 	return cmd.Context().Err()
 }
+
+// callersOf says to whom a relay's port must be open.
+func callersOf(n setup.Node) string {
+	switch {
+	case n.IsInner():
+		return "your exits, which bring it the users of the hop " + n.Hop
+	case n.IsGate():
+		return "its hop"
+	}
+	return "everyone"
+}

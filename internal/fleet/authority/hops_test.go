@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"fmt"
 	"net/netip"
 	"reflect"
 	"testing"
@@ -40,7 +41,7 @@ func TestOnlyTheChosenLinksNameAHop(t *testing.T) {
 		"friends": {"203.0.113.1:443", "203.0.113.1:8443"},
 		"hop:h1":  {"192.0.2.3:443"},
 	} {
-		link := testkit.Must(a.AddUser("of "+pool, fleet.Account{Pool: pool})).String()
+		link := testkit.Must(a.AddUser(fmt.Sprint("u", len(pool)), fleet.Account{Pool: pool})).String()
 		invite := testkit.Must(fleet.ParseInvite(link))
 		var dialled []string
 		for _, r := range fleet.ByAddress(invite.Addresses()) {

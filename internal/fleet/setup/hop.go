@@ -68,6 +68,7 @@ const startHop = `cd /etc/larchway
 mv "hop.invite$staged" hop.invite.new
 touch hop.env hop.invite
 { grep -v -e '^PORTS=' -e '^UDP=' hop.env || true; echo "PORTS=$ports"; echo "UDP=$udp"; } >hop.env.new
+grep -q '^FLAGS=' hop.env.new || echo FLAGS= >>hop.env.new
 for file in hop.env hop.invite; do
 	[ "$(sort $file)" = "$(sort $file.new)" ] || changed=true
 	mv $file.new $file
