@@ -1,0 +1,51 @@
+# A domestic hop
+
+## The problem
+
+Where only domestic addresses answer, no relay can be reached. A relay cannot simply be put inside the country, since it knows every exit's address and its trunk is not disguised.
+An earlier trial put a client with `--forward` behind a plain TCP listener, and got a fetch p99 of 0.45 s at 30% loss, against 0.62 s for kcptun and 1.40 s for a domestic relay.
+But its account could ask any site for the exit's address, and it carried no UDP.
+
+## How an exit knows a hop
+
+| Option | Why not, or why |
+|---|---|
+| A new term of accounts, beside a pool for the gates | Not built. The two could disagree, and an ordinary account in the gates' pool would be a hop that is not confined. |
+| A pool whose name has a prefix such as `hop.` | Not built. A released network may have such a pool, and its users would lose every site. |
+| **The pool `hop:NAME`**, with a character that no pool could have | Chosen. One fact says which gates the account learns, that it is confined, and to which inner relays. Tokens and the log keep their formats. |
+
+The hop asks for `inner.invalid` at the port on which the user came, and the exit puts the relay's address in its place. So the hop needs no list of relays.
+An exit's UDP flow takes datagrams from anybody. Whoever holds a hop could then send to each suspect address and see which delivers, so a hop's flow drops all but its relay's.
+
+Three other ways by which an account learns addresses had to be closed: mirrors in its link, cells from the accounts service, and a move from another pool.
+
+## How users learn of it
+
+An inner relay keeps its real address in its record, and lists endpoints at the hop. The other choice was to make the hop's address the relay's own, and give exits the real one in a sealed setting.
+That would serve older clients, but the relay would be judged, and moved, by an address that is not its own, and two ports would need two relays. The price is that users can read the real address, which only exits call.
+
+An inner relay sees every carrier come from an exit. Its endpoints are therefore marked as proxied, and it counts as blind, as behind a CDN. Passing the user's network on was left out, since the hop would have to say who connects.
+
+## quic inside the session
+
+All figures here are from `larchway lab hop` on three virtual cores, of which the host took 30 to 50% back. They are single runs of 12 to 40 s, so only large differences mean much.
+
+| One user's carriers, and the border | Fetch p50; p99, ms | Download, Mbit/s |
+|---|---|---|
+| tls, clean | 278; 351 | 11.2 |
+| quic, clean | 316; 378 | 2.3 |
+| tls, lossy, two runs | 258; 463 and 344; 1,022 | 8.0 and 5.7 |
+| quic, lossy, two runs | 404; 869 and 530; 972 | 0.46 and 0.15 |
+| quic, lossy, with no repair or resending of large datagrams at the hop | 785; 2,647 | 0.10 |
+
+The first version offered both kinds, and clients prefer quic, so most users would have had the slow rows. We believe that the user's controller takes the hop's pacing and repair for a queue, but did not trace it.
+The last row tested the guess that a bare lossy link would suit it better. It does not: a datagram of 1,232 bytes spans two packets of 1,183, so half are lost. That trial changed two conditions, in `draftPayload` and `pieceLost`.
+
+Datagrams also go ahead of the users' turns. Beside one user with eight downloads, five who browse had a fetch p50 of 312 ms if he used tls, and 936 ms if he used quic, though their load was twice as high in that run.
+So quic is offered only with `--hop-udp`, and the hop opens no UDP port without `--udp`. Still to try: datagrams framed in a stream for each user, which would share the turns and the streams' repair.
+
+## What went wrong in measuring
+
+The first load for 50 users came to 18 Mbit/s, on a link that carries 14 after its loss. It is now 0.2 Mbit/s each, on a border of 100 Mbit/s.
+Even so, 50 clients and the middlebox used all of the three cores, and the run collapsed. In the collapse, users sent the hop twice what they received, and the hop's repair nearly tripled that.
+Whether a hop with enough CPU carries 50 users within the target is not known. Four runs at once on the same cores made a clean link look thirty times slower, and were discarded.
