@@ -48,7 +48,7 @@ func TestReadersSkipUnknownKindsAndKeepThem(t *testing.T) {
 			t.Errorf("from a %s: %+v, want %+v", form, got, *want)
 		}
 	}
-	offered := []Endpoint{{carrier.TLS, secondAddr, true}, {carrier.QUIC, want.Addr, false}}
+	offered := []Endpoint{{Kind: carrier.TLS, Addr: secondAddr, Proxied: true}, {Kind: carrier.QUIC, Addr: want.Addr, Proxied: false}}
 	if got := slices.Collect(want.Offered()); !slices.Equal(got, offered) {
 		t.Errorf("it offers %v, want %v", got, offered)
 	}
