@@ -67,6 +67,7 @@ An entry is *current* if no later one overturns its decision or finding. Otherwi
 | [A fallback over TCP](a-fallback-over-tcp.md) | Six answers to a block of UDP under a running client | Current |
 | [Ways to a relay](ways.md) | Kinds, ports, names and hellos as data, and the evidence against each | Current |
 | [Relays list endpoints](relays-list-endpoints.md) | Formats and ids that leave room for new kinds of carrier, and what one still needs | Current |
+| [A domestic hop](domestic-hop.md) | How an exit confines its account, and why quic through it is off | Current |
 | [Routes](routes.md) | Spending no dial that cannot leave the machine | Current |
 | [Validation](validation.md) | Meeting a freeze before the user does | Partly replaced by [The marks that picked out every carrier](marks.md) |
 | [Throttled flows](throttled-flows.md) | Telling them from a slow link | Current |
