@@ -5,6 +5,7 @@ package udpio
 import (
 	"errors"
 	"net"
+	"net/netip"
 	"slices"
 	"time"
 
