@@ -25,8 +25,8 @@ const (
 const (
 	// The path is refused once so many holes in a row were filled with no answer to their tests.
 	refusingMisses = 6
-	// A test is sent so many times at once, and again after each round trip.
-	testCopies = 2
+	// A test is sent so many times at once, and again after each round trip. Answers to the last few count.
+	testCopies, maxTestBytes = 2, 8
 	// A peer that leaves a tested hole open for this long, and goes on sending, has taken the test for an acknowledgement.
 	takenAfter = 3 * time.Second
 	// Skipped segments that come again so many times show that the acknowledgements do not pass.
@@ -49,15 +49,19 @@ type skipper struct {
 	holeAt  time.Duration
 
 	// The test acknowledges up to testTo, and is void once all below that has come. It is zero with no test.
-	testTo           int64
-	testSince        time.Duration
-	testAt           time.Duration // of the next copies
-	copies           int           // that are still to be sent now
+	testTo    int64
+	testSince time.Duration
+	testAt    time.Duration // of the next copies
+	// A test that was repeated after its hole was filled passes any box, so its answer must not count for the next.
+	// Each has bytes of its own, whose sequence numbers are in testBytes.
+	tests            int
+	testBytes        []uint32
+	copies           int // that are still to be sent now
 	misses           int
 	answers, needed  int
 	resentAt         int64 // the offset of the segment that has last come again
 	resends          int
-	lastAcknowledged [2]byte // the bytes before acked
+	lastAcknowledged [8]byte // the bytes before acked
 }
 
 // skipHoles follows the arrival of a segment.
@@ -97,7 +101,7 @@ func (m *machine) judgeTest(now time.Duration, s *segment) {
 		k.testTo = 0
 	}
 	answered := k.testTo > 0 && slices.ContainsFunc(s.sacks, func(b header.SACKBlock) bool {
-		return b.End-b.Start == 1 && int32(uint32(b.End)-s.ack) < 0
+		return b.End-b.Start == 1 && slices.Contains(k.testBytes, uint32(b.Start))
 	})
 	if answered {
 		k.answers++
@@ -109,6 +113,7 @@ func (m *machine) judgeTest(now time.Duration, s *segment) {
 		k.state = SkipRefused
 	case k.testTo == 0 && len(m.runs) > 0:
 		k.testTo, k.testSince, k.testAt = m.runs[len(m.runs)-1].end, now, now
+		k.tests, k.testBytes = k.tests+1, nil
 	}
 }
 
@@ -126,8 +131,10 @@ func (m *machine) nextTest(now time.Duration, s *segment) bool {
 		return false
 	}
 	k.copies--
-	m.fill(now, s, m.acked-int64(len(k.lastAcknowledged)))
-	s.data, s.ack, s.timestamp = k.lastAcknowledged[:1], m.RecvNext+uint32(k.testTo), m.clock(now)
+	i := k.tests % (len(k.lastAcknowledged) - 1) // never the last, or the segment would not be wholly old
+	m.fill(now, s, m.acked-int64(len(k.lastAcknowledged)-i))
+	k.testBytes = append(k.testBytes[max(len(k.testBytes)-maxTestBytes, 0):], s.seq)
+	s.data, s.ack, s.timestamp = k.lastAcknowledged[i:i+1], m.RecvNext+uint32(k.testTo), m.clock(now)
 	s.window = uint16(min((m.edge-k.testTo)>>m.receiver.scale, 0xffff))
 	return true
 }
@@ -137,7 +144,8 @@ func (m *machine) keepLastAcknowledged(ack int64) {
 	last := &m.skip.lastAcknowledged
 	gone := m.buffer[:max(min(ack, m.written())-m.acked, 0)]
 	for _, b := range gone[max(len(gone)-len(last), 0):] {
-		last[0], last[1] = last[1], b
+		copy(last[:], last[1:])
+		last[len(last)-1] = b
 	}
 }
 

@@ -175,3 +175,26 @@ func TestAResendIsAnsweredWithATimestampFromBeforeIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAnswerToAnEarlierTestPassesNoOther(t *testing.T) {
+	w := newSkipWire(t, 1, 0)
+	relay := w.ends[1]
+	relay.startSkipping(w.now, false)
+	arrive := func(from uint32, sacks ...header.SACKBlock) (test segment) {
+		relay.handle(w.now, &segment{seq: relay.RecvNext + from, ack: relay.SendNext + 100, data: make([]byte, 100), sacks: sacks}, relay.deliver)
+		relay.poll(w.now, &test)
+		return test
+	}
+	answer := func(test segment) header.SACKBlock {
+		return header.SACKBlock{Start: seqnum.Value(test.seq), End: seqnum.Value(test.seq + 1)}
+	}
+	first := arrive(100)
+	arrive(0)
+	second := arrive(300)
+	if arrive(400, answer(first)); relay.skip.state != SkipTesting {
+		t.Errorf("after the first one's answer the state is %d", relay.skip.state)
+	}
+	if arrive(500, answer(second)); relay.skip.state != SkipOn {
+		t.Errorf("after the second one's answer the state is %d", relay.skip.state)
+	}
+}
