@@ -15,6 +15,8 @@ const (
 	// A network may cut a carrier off for its test. It is suspected of that once so many
 	// have failed after asking, within suspectFor, while none has outlived a skipped hole.
 	suspectAfter, suspectFor = 2, 10 * time.Minute
+	// A network that has refused the test is not asked again for so long.
+	refusedFor = 24 * time.Hour
 )
 
 // A skipper is a carrier that has asked its relay to skip. It is remembered for suspectFor after its end.
@@ -29,11 +31,12 @@ type skipper struct {
 // MaySkip reports whether a new carrier may ask its relay to skip.
 func (p *Pilot) MaySkip(now Time) bool {
 	network, suspects := p.history.Record.Range(), 0
+	if p.history.Record.RefusesSkipping(now) {
+		return false
+	}
 	for _, s := range p.skippers {
 		switch {
 		case s.network != network:
-		case s.state == carrier.SkipRefused:
-			suspects += suspectAfter
 		case s.proven:
 			return true
 		case s.failed:
@@ -57,18 +60,36 @@ func (p *Pilot) HandleSkipping(now Time, id CarrierID, state carrier.Skipping) {
 		p.skippers[id] = s
 	}
 	s.state, s.proven = state, s.proven || state == carrier.SkipProven
+	if state == carrier.SkipRefused && !p.skipsElsewhere(s) {
+		p.history.Record.NoteSkippingRefused(now + refusedFor)
+		p.outputs.Push(Output{Kind: SaveMemory})
+	}
 	p.planSkipping(now)
 	p.dirty = true
 }
 
+// skipsElsewhere reports that s's network allows skipping on the way to another relay.
+func (p *Pilot) skipsElsewhere(s *skipper) bool {
+	for _, o := range p.skippers {
+		if o.network == s.network && o.state == carrier.SkipProven && !o.failed {
+			return true
+		}
+	}
+	return false
+}
+
 // planSkipping tells each path, new ones too, whether its carrier loses packets.
 func (p *Pilot) planSkipping(now Time) {
+	for id, s := range p.skippers {
+		l := p.link(id)
+		s.failed = (l == nil || !l.Alive()) && s.state != carrier.SkipOff
+	}
 	for _, l := range p.links {
 		s := p.skippers[l.ID]
 		if s == nil {
 			continue
 		}
-		s.seenAt, s.failed = now, !l.Alive() && s.state != carrier.SkipOff
+		s.seenAt = now
 		for _, j := range p.joins.On(l.ID) {
 			if j.Keys != nil {
 				j.Group.Core.SetSkipped(now, j.Path, s.state.Loses())

@@ -43,6 +43,8 @@ type Network struct {
 	Trials []Trial      `json:"trials,omitempty"` // likewise
 	// UDPCut is when UDP was last found blocked though it had worked, or nil.
 	UDPCut *Time `json:"udp_cut,omitempty"`
+	// NoSkipping is until when relays are not asked to skip holes, or nil.
+	NoSkipping *Time `json:"no_skipping,omitempty"`
 }
 
 // UnmarshalJSON also reads the form of earlier releases, which counted strikes against UDP alone.
@@ -170,6 +172,9 @@ func (r *Record) Shifted(d time.Duration) Record {
 		}
 		if n.UDPCut != nil {
 			n.UDPCut = new(*n.UDPCut + d)
+		}
+		if n.NoSkipping != nil {
+			n.NoSkipping = new(*n.NoSkipping + d)
 		}
 		n.Trials = slices.Clone(n.Trials)
 		for j := range n.Trials {

@@ -56,7 +56,8 @@ type skipper struct {
 	// Each has bytes of its own, whose sequence numbers are in testBytes.
 	tests            int
 	testBytes        []uint32
-	copies           int // that are still to be sent now
+	copies           int  // that are still to be sent now
+	mayMiss          bool // the test began with the segment that showed its hole, and has had no answer
 	misses           int
 	answers, needed  int
 	resentAt         int64 // the offset of the segment that has last come again
@@ -93,8 +94,8 @@ func (m *machine) skipHoles(now time.Duration, s *segment) {
 func (m *machine) judgeTest(now time.Duration, s *segment) {
 	k := &m.skip
 	if k.testTo > 0 && m.expected >= k.testTo {
-		// Otherwise the segment was only late, or the peer hears nothing at all.
-		if now-k.testSince > m.info.MinRTT*3/4 && m.echoedAt >= k.testSince-time.Millisecond {
+		// Otherwise the resend was on its way already, the segment was only late, or the peer hears nothing at all.
+		if k.mayMiss && now-k.testSince > m.info.MinRTT*3/4 && m.echoedAt >= k.testSince-time.Millisecond {
 			k.misses++
 			k.answers = 0
 		}
@@ -105,16 +106,23 @@ func (m *machine) judgeTest(now time.Duration, s *segment) {
 	})
 	if answered {
 		k.answers++
+		k.mayMiss, k.misses = false, 0
 	}
 	switch {
 	case answered && k.answers >= k.needed, k.testTo > 0 && now-k.testSince > takenAfter && m.runs[len(m.runs)-1].end > k.testTo+burst*int64(m.MSS):
 		k.state, k.testTo, k.misses, k.answers = SkipOn, 0, 0, 0
 	case k.misses >= refusingMisses:
 		k.state = SkipRefused
-	case k.testTo == 0 && len(m.runs) > 0:
+	case k.testTo == 0 && len(m.runs) > 0 && (k.needed > 0 || m.showsHole(s)):
 		k.testTo, k.testSince, k.testAt = m.runs[len(m.runs)-1].end, now, now
 		k.tests, k.testBytes = k.tests+1, nil
+		k.mayMiss = m.showsHole(s)
 	}
+}
+
+// showsHole reports that s is the first segment behind the last hole.
+func (m *machine) showsHole(s *segment) bool {
+	return len(s.data) > 0 && s.seq == m.RecvNext+uint32(m.runs[len(m.runs)-1].start)
 }
 
 // nextTest fills s with a test if one is due. It resends one old byte, which the peer drops
