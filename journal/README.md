@@ -89,6 +89,7 @@ An entry is *current* if no later one overturns its decision or finding. Otherwi
 | [Handshakes under loss](handshakes-under-loss.md) | Making a dial short and small | Partly replaced by [The marks that picked out every carrier](marks.md) |
 | [The marks that picked out every carrier](marks.md) | What told carriers from a browser, and what each cure costs | Current |
 | [Login without a clock](login-without-a-clock.md) | Telling a client from a prober | Current |
+| [Skipping holes](skipping-holes.md) | How a relay hides loss from a phone's kernel, and what a censor sees of it | Current |
 | [TCP in user space](tcp-in-user-space.md) | Reading out of order, and sending without the kernel's backoff | Current |
 | [Calls over TCP](calls-over-tcp.md) | Collapsing resends for a peer that reads in order, and the fetches' gap | Partly replaced by [Repeats ahead of loss](repeats-ahead-of-loss.md) |
 | [Repeats ahead of loss](repeats-ahead-of-loss.md) | Three tries in a round trip | Partly replaced by [One controller for TCP](one-controller-for-tcp.md) |
