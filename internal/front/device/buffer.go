@@ -20,22 +20,27 @@ const (
 	fastBytes  = 1 << 20
 	fastPeriod = 100 * time.Millisecond
 
-	// A remote application may be 50 ms away, where a small window passes 2.6 Mbit/s. So 2 Mbit/s is fast.
-	remoteFastBytes    = fastBytes / 40
+	// A loan ends so long after the direction was last fast.
+	loanLasts = 10 * fastPeriod
+
+	// A small buffer holds a remote application to one fill for each round trip, or
+	// less. So it is fast if it moves half of one before a loan would end.
+	remoteFastBytes    = smallBuffer / 2
 	remoteLargeBuffers = 8
 )
 
 // A lender has the large buffers of all a device's connections.
 type lender struct {
-	lent      chan struct{} // one token for each
-	fastBytes int
+	lent       chan struct{} // one token for each
+	fastBytes  int
+	fastPeriod time.Duration
 }
 
 func newLender(remote bool) *lender {
 	if remote {
-		return &lender{make(chan struct{}, remoteLargeBuffers), remoteFastBytes}
+		return &lender{make(chan struct{}, remoteLargeBuffers), remoteFastBytes, loanLasts}
 	}
-	return &lender{make(chan struct{}, largeBuffers), fastBytes}
+	return &lender{make(chan struct{}, largeBuffers), fastBytes, fastPeriod}
 }
 
 // A bufferLoan sizes one direction's buffer. It is safe for concurrent use.
@@ -62,17 +67,17 @@ func (l *bufferLoan) moved(n int) {
 	if l.bytes += n; l.bytes < l.fastBytes || l.closed {
 		return
 	}
-	fast := time.Duration(now()-l.start) < fastPeriod
+	fast := time.Duration(now()-l.start) < l.fastPeriod
 	l.bytes, l.start = 0, now()
 	switch {
 	case !fast:
 	case l.expiry != nil:
-		l.expiry.Reset(10 * fastPeriod)
+		l.expiry.Reset(loanLasts)
 	default:
 		select {
 		case l.lent <- struct{}{}:
 			l.resize(largeBuffer, true)
-			l.expiry = time.AfterFunc(10*fastPeriod, l.repay)
+			l.expiry = time.AfterFunc(loanLasts, l.repay)
 		default:
 		}
 	}

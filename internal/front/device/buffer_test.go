@@ -8,7 +8,7 @@ import (
 
 func TestLargeBuffersGoToFastStreamsAndComeBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		lent := &lender{make(chan struct{}, 1), fastBytes}
+		lent := &lender{make(chan struct{}, 1), fastBytes, fastPeriod}
 		var loans [2]bufferLoan
 		sizes := make([]int64, len(loans))
 		for i := range loans {
@@ -42,4 +42,19 @@ func TestLargeBuffersGoToFastStreamsAndComeBack(t *testing.T) {
 			t.Error("a closed connection kept its loan")
 		}
 	})
+}
+
+func TestARemoteStreamThatItsSmallBufferHoldsBackGetsALargeOne(t *testing.T) {
+	for _, rtt := range []time.Duration{5 * time.Millisecond, 60 * time.Millisecond, 300 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			var loan bufferLoan
+			var size int64
+			loan.init(newLender(true), func(n int64, _ bool) { size = n })
+			defer loan.close()
+			time.Sleep(2 * rtt) // a write is larger than the buffer
+			if loan.moved(2 * smallBuffer); size != largeBuffer {
+				t.Errorf("at a round trip of %v the buffer has %d bytes", rtt, size)
+			}
+		})
+	}
 }
