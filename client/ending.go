@@ -260,6 +260,9 @@ func (c *Conn) resetLocked(e *session.ResetError) {
 	if c.ended {
 		return
 	}
+	if e.Reason == session.ReasonBusy && c.user != 0 { // whoever runs a shared Client does not see its users' errors
+		c.client.connPlaces.refusedByExit = time.Now()
+	}
 	if c.reset = c.publicError(e); !c.interrupted {
 		c.logResetLocked()
 	}

@@ -54,6 +54,8 @@ type places struct {
 
 	warning string // about the last refusal
 	warnTo  pilot.Time
+	// refusedByExit is when the exit last had no room for one.
+	refusedByExit time.Time
 }
 
 func newPlaces(what string, limit int) places {
@@ -90,8 +92,11 @@ func (p *places) release(user session.User) {
 
 // notice returns a sentence about a recent refusal, or nothing.
 func (p *places) notice(now pilot.Time) string {
-	if now >= p.warnTo {
-		return ""
+	switch {
+	case now < p.warnTo:
+		return p.warning
+	case time.Since(p.refusedByExit) < refusalShows:
+		return fmt.Sprintf("the exit is refusing some new %s, since it has no room for more of this account's", p.what)
 	}
-	return p.warning
+	return ""
 }

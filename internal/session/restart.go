@@ -36,7 +36,7 @@ func (s *Session) Recall(from StreamID) {
 		if !st.recallable(from) {
 			continue
 		}
-		delete(s.streams, st.id)
+		s.strike(st)
 		st.in.Discard()
 		st.out.Rewind(initialCredit)
 		st.unopen()

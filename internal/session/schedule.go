@@ -29,10 +29,11 @@ const (
 
 // schedule decides whose bytes go next. In the first class streams go in the
 // order that they came. In the others, and in all at a crawl, they take turns.
-// Within each class, the users of a shared session take turns too.
+// Within each class, the users of a shared session take turns too, and some turns go round them whatever their classes.
 type schedule struct {
 	classes  [bulkClass + 1]classQueue
 	turn     int
+	lastUser User // who had the last of the turns that go round the users
 	ordered  bool // the paths in use are Ordered
 	steered  bool // and their uplink's controller paces the first of them
 	crawling bool
@@ -99,6 +100,9 @@ func (q *schedule) rivals() bool {
 
 // first returns the class that this turn goes to, if it has anything to send.
 func (q *schedule) first() int {
+	if st, class := q.nextByUser(); st != nil {
+		return class
+	}
 	if q.turn%2 == 1 && q.classes[0].Len() == 0 {
 		if class, ok := q.starved(); ok {
 			return class
@@ -130,9 +134,15 @@ func (q *schedule) starved() (class int, ok bool) {
 
 // peek returns the stream whose turn it is, or nil.
 func (q *schedule) peek() *Stream {
+	for st, class := q.nextByUser(); st != nil; st, class = q.nextByUser() {
+		if st.sendable() {
+			return st
+		}
+		q.classes[class].drop(st)
+	}
 	first := q.first()
 	for i := range q.classes {
-		for c := &q.classes[(first+i)%len(q.classes)]; c.Len() > 0; c.pop().place.queued = false {
+		for c := &q.classes[(first+i)%len(q.classes)]; c.Len() > 0; c.drop(c.front()) {
 			if st := c.front(); st.sendable() {
 				return st
 			}
@@ -144,13 +154,16 @@ func (q *schedule) peek() *Stream {
 // served ends the turn of the stream from peek, which sent n new bytes.
 func (q *schedule) served(st *Stream, n int) {
 	p := &st.place
+	if q.goesByUser() {
+		q.lastUser = p.user
+	}
 	if q.turn++; p.class > 0 {
 		q.ration.spend(st.s.now)
 	}
 	p.flight, p.sentAt = min(p.flight+float64(n), 4*classLimits[bulkClass-1]), st.s.now
 	from := &q.classes[p.class]
 	if class := st.class(); class > 0 || q.crawling {
-		from.pop()
+		from.pop(p.user)
 		p.class, p.since = class, st.s.now
 		q.classes[class].push(st)
 	}

@@ -140,6 +140,8 @@ type epoch struct {
 	reinjections reinjector
 
 	streams     map[StreamID]*Stream
+	newcomers   newcomers
+	byUser      userCounts
 	closed      span.Set // exit: ids that a late frame must not open again
 	streamLimit streamLimit
 	turns       schedule

@@ -109,7 +109,7 @@ func (s *Session) openNext() {
 	st := s.unsent.Pop()
 	st.id = s.nextStream
 	s.nextStream++
-	s.streams[st.id] = st
+	s.enter(st)
 	s.activeAt = s.now
 	s.raise(&st.openSignal)
 	s.turns.add(st)
@@ -144,7 +144,7 @@ func (s *Session) findStream(number uint64, deposit int) (*Stream, error) {
 	}
 	st := s.newStream()
 	st.id, st.deposit = id, deposit
-	s.streams[id] = st
+	s.enter(st)
 	s.streamLimit.highest = max(s.streamLimit.highest, id)
 	s.streamLimit.tell(s)
 	return st, nil
@@ -198,7 +198,7 @@ func (st *Stream) forget() {
 	st.out.Discard()
 	st.openSignal.delivered = st.openSignal.version
 	st.window.signal.delivered = st.window.signal.version
-	delete(s.streams, st.id)
+	s.strike(st)
 	if s.config.Role == Exit {
 		st.in.Discard()
 		st.repayDeposit()
@@ -211,6 +211,22 @@ func (st *Stream) forget() {
 	}
 	if st.opened || s.config.Role == Client {
 		s.events.Push(Event{Kind: StreamDone, Stream: st})
+	}
+}
+
+// enter puts a stream that has its id in the table.
+func (s *Session) enter(st *Stream) {
+	s.streams[st.id] = st
+	s.byUser.add(st.place.user, 1)
+	st.window.began = s.newcomers.add(s.now)
+}
+
+// strike takes a stream out of the table, if it is there.
+func (s *Session) strike(st *Stream) {
+	if s.streams[st.id] == st {
+		delete(s.streams, st.id)
+		s.byUser.add(st.place.user, -1)
+		s.newcomers.remove(st.window.began)
 	}
 }
 

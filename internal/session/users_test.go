@@ -37,6 +37,31 @@ func TestUsersTakeEqualTurnsHoweverManyStreamsTheyHave(t *testing.T) {
 	}
 }
 
+func TestOneUsersManyShortTransfersLeaveAnothersDownloadAShare(t *testing.T) {
+	for size, least := range map[uint64]float64{100_000: 0.2, 10_000: 0.1} {
+		w := world(t, "clean", 1)
+		p := w.Connect(2)
+		download := p.Open()
+		p.Client.Flush()
+		w.Run(time.Second)
+		download.Origin.Stream.SetUser(1)
+		download.Origin.Send(1 << 30)
+		w.Run(4 * time.Second)
+
+		var keepAsking func(c *model.Conn)
+		keepAsking = func(c *model.Conn) { c.Ask(10, size, func() { keepAsking(c) }) }
+		for range 100 {
+			keepAsking(p.Open())
+		}
+		w.Run(2 * time.Second)
+		own, all := download.App.Read, p.Client.Stats().PayloadReceived
+		w.Run(5 * time.Second)
+		if share := float64(download.App.Read-own) / float64(p.Client.Stats().PayloadReceived-all); share < least {
+			t.Errorf("it got %.2f of the link beside replies of %d bytes", share, size)
+		}
+	}
+}
+
 func TestTwentyThousandStreamsAreCarriedOnceTheExitHasRoom(t *testing.T) {
 	testkit.Slow(t)
 	const streams = 20_000

@@ -31,6 +31,7 @@ type window struct {
 	heard         uint64 // the version of the peer's last
 	unheardSince  Time   // the peer has had no newer version of ours since then, though there is one
 
+	began    int64 // the period in which newcomers counted it
 	roundEnd Time
 	arrived  int // bytes in this round
 }
@@ -56,9 +57,10 @@ func (s *Session) reviewDemand() {
 }
 
 // firstWindow lets a typical web object through without a pause, unless so many
-// streams are open that their windows together would promise too much.
+// streams are new that their windows together would promise too much.
 func (s *Session) firstWindow() int {
-	return max(min(s.receiving.Headroom()/(2*len(s.streams)+2*s.unsent.Len()+1), initialWindow), StreamFloor)
+	rivals := s.newcomers.count(s.now) + s.unsent.Len()
+	return max(min(s.receiving.Headroom()/(2*rivals+1), initialWindow), StreamFloor)
 }
 
 // lapse takes back the credit above the floor, after a frame found no room.
