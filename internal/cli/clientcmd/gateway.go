@@ -113,7 +113,7 @@ func gatewayRemoveCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "remove",
 		Short:   "Take a device off the list",
-		Long:    "Take a device off the list. A running gateway resets its connections within two seconds.",
+		Long:    "Take a device off the list. A running gateway resets its connections within a few seconds.",
 		Example: "  larchway gateway remove --name phone",
 		Args:    cobra.NoArgs,
 	}

@@ -65,11 +65,14 @@ PersistentKeepalive = 25
 
 func parseEndpoint(text string) (string, error) {
 	to, err := dest.Parse(strings.TrimSpace(text))
-	if err != nil || to.Port == 0 || strings.ContainsFunc(to.Name, isNotOfAHostName) {
+	if err != nil || to.Port == 0 || strings.ContainsFunc(to.Name, isNotOfAHostName) || isMistypedIPv4(to.Name) {
 		return "", fmt.Errorf("the address %q is not HOST:PORT, such as 192.168.1.1:51820", text)
 	}
 	if to.IP.IsUnspecified() {
 		return "", fmt.Errorf("no device can reach %v; give this machine's address as devices see it", to.IP)
+	}
+	if to.IP.IsMulticast() || to.IP.Is6() && to.IP.IsLinkLocalUnicast() {
+		return "", fmt.Errorf("a WireGuard app cannot use %v; give another of this machine's addresses", to.IP)
 	}
 	return to.String(), nil
 }
@@ -77,3 +80,5 @@ func parseEndpoint(text string) (string, error) {
 func isNotOfAHostName(r rune) bool {
 	return !strings.ContainsRune("abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789.-_", r)
 }
+
+func isMistypedIPv4(name string) bool { return name != "" && strings.Trim(name, "0123456789.") == "" }

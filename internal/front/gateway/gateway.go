@@ -190,12 +190,14 @@ func (g *Gateway) apply(registry *Registry) error {
 		fmt.Fprintf(&settings, "private_key=%x\n", registry.Key)
 	}
 	removed := g.dropUnlisted(registry.Devices)
+	var stopping sync.WaitGroup // each can take seconds, if it has bytes on their way
 	for _, m := range removed {
 		if m.stop != nil {
-			m.stop()
+			stopping.Go(m.stop)
 		}
 		fmt.Fprintf(&settings, "public_key=%x\nremove=true\n", m.PublicKey)
 	}
+	stopping.Wait()
 	if slices.ContainsFunc(removed, func(m *member) bool { return m.stop != nil }) {
 		time.Sleep(lastPackets)
 	}

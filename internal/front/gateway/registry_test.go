@@ -58,6 +58,8 @@ func TestABadDeviceChangesNothing(t *testing.T) {
 		{"a\tb", "", "cannot be printed"},
 		{strings.Repeat("x", 65), "", "at most"},
 		{"a", "home.example", "HOST:PORT"},
+		{"a", "192.168.1.1000:51820", "HOST:PORT"},
+		{"a", "[fe80::1%eth0]:51820", "cannot use"},
 		{"a", "home.example:0", "HOST:PORT"},
 		{"a", "x\nPostUp = reboot\n#:1", "HOST:PORT"},
 		{"a", "0.0.0.0:51820", "as devices see it"},

@@ -3,7 +3,6 @@ package e2e
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net"
 	"net/netip"
@@ -17,6 +16,7 @@ import (
 
 	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/front/gateway"
 	"larchway.example/larchway/internal/lab/load"
 	"larchway.example/larchway/internal/lab/stockapp"
 	"larchway.example/larchway/internal/lab/testbed"
@@ -32,8 +32,13 @@ type household struct {
 
 const gatewayPort = "127.0.0.1:51820" // in a namespace of the test's own
 
+var householdFleet = testbed.Config{NetworkConfig: testbed.NetworkConfig{Relays: 4, Phones: true}}
+
 func newHousehold(t testing.TB, profile string, flags ...string) household {
-	bed := bedtest.Fleet(t, profile, testbed.Config{NetworkConfig: testbed.NetworkConfig{Relays: 4, Phones: true}})
+	return newHouseholdBehind(t, bedtest.Fleet(t, profile, householdFleet), flags...)
+}
+
+func newHouseholdBehind(t testing.TB, bed *testbed.Bed, flags ...string) household {
 	g := must(bed.DefineClient(t.Context()))
 	g.Role = "gateway"
 	g.Args = append([]string{"run", "--invite-file", g.File, "--events", g.EventsFile}, flags...)
@@ -170,6 +175,53 @@ func TestARemovedDeviceIsResetAndOthersCarryOn(t *testing.T) {
 	}
 }
 
+func TestDevicesThatAreRemovedInMidDownloadAreAllSoonReset(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	h := newHousehold(t, "clean")
+	names := strings.Fields("a b c d e f g h i j k l")
+	var downloads sync.WaitGroup
+	for _, d := range h.add(names...) {
+		downloads.Go(func() { _ = h.user(d).Download(t.Context(), 1<<30) }) // it can only fail
+	}
+	time.Sleep(3 * time.Second)
+	// Commands in turn would reach the gateway a few at a time.
+	testkit.Check(t, gateway.Change(t.Context(), h.gateway.StateDir, func(r *gateway.Registry) error {
+		r.Devices = nil
+		return nil
+	}))
+	began := time.Now()
+	downloads.Wait()
+	if took := time.Since(began); took > 8*time.Second {
+		t.Errorf("the last download ended after %v", took)
+	}
+}
+
+func TestADeviceThatFillsTheExitShutsNoOtherOut(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	small := householdFleet
+	small.ExitFlags = []string{"--memory", "128MiB"}
+	h := newHouseholdBehind(t, bedtest.Fleet(t, "open", small))
+	devices, site := h.add("greedy", "modest"), h.echo(h.bed.OriginHost, h.bed.OriginHost.Endpoint(0).String())
+	open := func(d *stockapp.Device, most int) (n int) {
+		for ; n < most; n++ {
+			c, err := echoed(t.Context(), d.DialContext, site)
+			if err != nil {
+				break
+			}
+			t.Cleanup(func() { c.Close() })
+		}
+		return n
+	}
+	if greedy, modest := open(devices[0], 2000), open(devices[1], 10); modest < 10 {
+		t.Errorf("beside a device with %d connections, another got %d", greedy, modest)
+	}
+	if status := h.command("status"); !strings.Contains(status, "the exit is refusing") {
+		t.Error(status)
+	}
+}
+
 func TestADeviceGainsNothingByManyDownloads(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
@@ -207,36 +259,4 @@ func TestAClientCarriesThousandsOfStreams(t *testing.T) {
 		})
 	}
 	opening.Wait()
-}
-
-// BenchmarkGateway has 200 devices browse for a minute. Some also call or watch a video. Then a lone client fetches on a link like theirs.
-func BenchmarkGateway(b *testing.B) {
-	h := newHousehold(b, "clean,rate-down=200M,rate-up=200M,loss=5%")
-	var names []string
-	for i := range 200 {
-		names = append(names, fmt.Sprint("device", i))
-	}
-	devices, stats := h.add(names...), new(load.Stats)
-	cost := h.gateway.Process.Meter()
-	var running sync.WaitGroup
-	for i, d := range devices {
-		user, mix := h.user(d), load.Mix{Fetches: 0.2, Pages: 0.02, Chats: 3}
-		user.Stats = stats
-		switch i % 40 {
-		case 0, 1:
-			mix.Videos = 1
-		case 2:
-			mix.Calls = 1
-		}
-		running.Go(func() { user.Run(b.Context(), mix, time.Minute, uint64(i)) })
-		time.Sleep(50 * time.Millisecond)
-	}
-	running.Wait()
-	b.Logf("the gateway: %+v\n%+v", cost(), stats.Result())
-
-	lone := must(h.bed.AddClient(b.Context())).User()
-	testkit.Check(b, lone.Fetch(b.Context()))
-	lone.Stats = new(load.Stats)
-	lone.Run(b.Context(), load.Mix{Fetches: 20}, time.Minute, 1)
-	b.Logf("a lone client: %+v", lone.Stats.Result().Waits)
 }
