@@ -67,6 +67,15 @@ func TestVerdictsOutliveAnUpgrade(t *testing.T) {
 }
 
 func TestASmallRelayKnowsThatItIsBurnedUntilItIsReached(t *testing.T) {
+	expectABurnKnownUntilItEnds(t, func(c *crowd) { c.complain(here, carrier.TLS, 3) })
+}
+
+func TestASmallRelayKnowsThatItIsBurnedThoughNobodyHasTriedTCP(t *testing.T) {
+	expectABurnKnownUntilItEnds(t, func(c *crowd) { c.pass(trialTime + ReviewEvery) })
+}
+
+// expectABurnKnownUntilItEnds has three users lose their quic carriers. What then happens must settle that it is a burn.
+func expectABurnKnownUntilItEnds(t *testing.T, then func(*crowd)) {
 	c := newCrowd(t)
 	holders := c.succeed(here, carrier.QUIC, 3)
 	c.pass(10 * time.Second)
@@ -78,7 +87,7 @@ func TestASmallRelayKnowsThatItIsBurnedUntilItIsReached(t *testing.T) {
 	for _, h := range holders {
 		c.say(h, Unreachable)
 	}
-	c.complain(here, carrier.TLS, len(holders))
+	then(c)
 	for end := c.now + time.Hour; c.now < end; {
 		if c.pass(ReviewEvery); !c.tally.Burned() {
 			t.Fatalf("at %v it has forgotten", c.now)

@@ -173,6 +173,11 @@ func TestADeviceKeepsItsPlaceWhileItChangesExits(t *testing.T) {
 	expectAPlaceKeptFor(t, time.Second)
 }
 
+func TestADeviceOfAnEarlierReleaseKeepsItsPlaceThoughItIsSlowToChangeExits(t *testing.T) {
+	testkit.KnownIssue(t, `had been refused took it after 1\.7\d*s`, "a client of an earlier release that is slow to change exits can lose its place to another device")
+	expectAPlaceKeptFor(t, 3*time.Second)
+}
+
 func TestADeviceKeepsItsPlaceThoughItIsSlowToChangeExits(t *testing.T) {
 	expectAPlaceHeldThroughAMove(t, Seat{ID: 4, Device: 8, WasRefused: true})
 }
