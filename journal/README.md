@@ -677,4 +677,5 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [Fetches took seconds behind a box that reassembles TCP](bugs/a-box-that-reassembles.md)
 - [A review of the changed tests of `--tun` and of cut streams](review-of-changed-device-tests.md)
 - [A fourth reading of changed tests](a-fourth-reading-of-changed-tests.md)
+- [A fifth reading of changed tests](a-fifth-reading-of-changed-tests.md)
 - [A second address for the exits](a-second-address-for-the-exits.md)
