@@ -44,6 +44,11 @@ The last row tested the guess that a bare lossy link would suit it better. It do
 Datagrams also go ahead of the users' turns. Beside one user with eight downloads, five who browse had a fetch p50 of 312 ms if he used tls, and 936 ms if he used quic, though their load was twice as high in that run.
 So quic is offered only with `--hop-udp`, and the hop opens no UDP port without `--udp`. Still to try: datagrams framed in a stream for each user, which would share the turns and the streams' repair.
 
+## Ports, and the way out
+
+A third port gained nothing: fetch p99 was 649 ms, against 576 ms with two, in one run each. With twenty users it was 886 ms, and the hop sent 5.6 bytes across the border for each that they sent it.
+Their receipts and pings are tiny flights, and probably each gets a short flight's repair. That is the first thing to look at for more users.
+
 ## What went wrong in measuring
 
 The first load for 50 users came to 18 Mbit/s, on a link that carries 14 after its loss. It is now 0.2 Mbit/s each, on a border of 100 Mbit/s.
