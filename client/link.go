@@ -141,7 +141,8 @@ func (l *link) dial(ctx, unanswered context.Context, uplinks *uplink.Finder, out
 		return
 	}
 	l.conn = conn
-	if skipper, ok := conn.(carrier.Skipper); ok && !c.config.PlainTCP && c.pilot.MaySkip(now) {
+	maySkip := !c.config.PlainTCP && !out.Lean && c.pilot.MaySkip(now) // a lean carrier has no bytes to spare
+	if skipper, ok := conn.(carrier.Skipper); ok && maySkip {
 		skipper.AllowSkipping(l)
 	}
 	c.pilot.HandleUp(now, l.id)

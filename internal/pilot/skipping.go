@@ -14,7 +14,7 @@ import (
 const (
 	// A network may cut a carrier off for its test. It is suspected of that once so many
 	// have failed after asking, within suspectFor, while none has outlived a skipped hole.
-	suspectAfter, suspectFor = 2, 10 * time.Minute
+	suspectAfter, suspectFor = 3, 10 * time.Minute
 	// A network that has refused the test is not asked again for so long.
 	refusedFor = 24 * time.Hour
 )

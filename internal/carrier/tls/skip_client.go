@@ -15,12 +15,8 @@ import (
 // whose senders rely on TCP. See journal/skipping-holes.md.
 
 const (
-	// A carrier asks only once it has outlived a censor's allowance, so that its end can be told from a freeze.
-	skipAfterBytes = freezeAllowance
 	// A kernel starts with a window of so many segments, and has less only after a loss.
 	initialWindow = 10
-	// A cut counts for so long, even if the relay has had it undone.
-	heldBackFor = 10 * time.Second
 	// So many messages that are not expendable are kept, in case the relay has skipped them.
 	maxKept = 64
 	// What has waited in the queue for two round trips, and at least this long, is stale.
@@ -36,7 +32,6 @@ type skipAsker struct {
 
 	// These are the writer's.
 	askedAtOnce, offered bool
-	heldBackAt           time.Duration
 
 	kept   []keptMessage // the stream's lock guards it
 	proven bool          // its siblings count it as such; the reader's
@@ -81,17 +76,11 @@ func (s *stream) askToSkip() {
 		return
 	}
 	g := &s.governor
-	if g.pace == 0 || g.last.heldBackByKernel() {
-		s.heldBackAt = clock()
-	}
-	if t := s.socket.meter.Traffic(); t.BytesSent+t.BytesReceived < skipAfterBytes {
-		return
-	}
 	known := s.siblings.AnyProven(addrPort(s.socket.LocalAddr()).Addr())
 	request := uint16(skipAtOnce)
 	switch {
 	case known:
-	case state == carrier.SkipOff && s.heldBackAt > 0 && clock() < s.heldBackAt+heldBackFor:
+	case state == carrier.SkipOff && (g.pace == 0 || g.last.heldBackByKernel()):
 		request = skipAfterTest
 	default:
 		return
