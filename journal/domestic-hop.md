@@ -19,6 +19,9 @@ An exit's UDP flow takes datagrams from anybody. Whoever holds a hop could then 
 
 Three other ways by which an account learns addresses had to be closed: mirrors in its link, cells from the accounts service, and a move from another pool.
 
+The test that searches a hop's memory found every node's address there in about one run of three on a busy machine. No exit had sent them. The shared listener looks for an application's own socket,
+and so reads the addresses of all network namespaces, which in the lab are the other nodes. A hop's users are never on its machine, so it no longer looks. That test then passed 12 times in 12, where 4 had failed. The waits below are from before that change; one user's p99 after it was 586 ms.
+
 ## How users learn of it
 
 An inner relay keeps its real address in its record, and lists endpoints at the hop. The other choice was to make the hop's address the relay's own, and give exits the real one in a sealed setting.

@@ -36,6 +36,7 @@ type Conn struct {
 	intake  tcpsock.Intake
 	window  windowWatch
 	crowded bool // see Via
+	remote  bool // see Listener
 	whole   bool
 	behind  sync.WaitGroup       // earlier uploads that may still be cut, which a clean end waits for
 	cut     atomic.Bool          // one of them was
@@ -156,6 +157,8 @@ type Listener struct {
 	Most int
 	// Crowded, if set, is called for each that is refused, because of Most or for want of descriptors.
 	Crowded func()
+	// Remote says that the callers are on other machines, so that this one is not searched for their sockets.
+	Remote bool
 }
 
 // Serve is that of a Listener with room for MaxConns.
@@ -202,7 +205,7 @@ func (room Listener) Serve(ctx context.Context, l *net.TCPListener, handle Handl
 			continue
 		}
 		open.Add(1)
-		c := &Conn{Conn: sock, HandshakeBy: time.Now().Add(HandshakeTimeout), stopping: ctx, crowded: crowded}
+		c := &Conn{Conn: sock, HandshakeBy: time.Now().Add(HandshakeTimeout), stopping: ctx, crowded: crowded, remote: room.Remote}
 		handlers.Go(func() {
 			defer open.Add(-1)
 			_ = c.LimitUnsent(maxUnsent)

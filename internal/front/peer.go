@@ -28,10 +28,16 @@ const (
 	readLag = 10 * time.Millisecond
 )
 
+// appIsRemote reports whether it is known that no search would find the application's socket.
+func (p *Pair) appIsRemote() bool {
+	c, ok := p.app.(*Conn)
+	return ok && c.remote
+}
+
 // closedBehindUpload reports whether the application has closed, and its kernel still
 // holds the end of the upload. Any byte of the download would make it drop that.
 func (p *Pair) closedBehindUpload() bool {
-	if !p.orphaned {
+	if !p.orphaned && !p.appIsRemote() {
 		sent, busy := p.sent.Load(), p.writes.Load()%2 == 1 || p.uploadQueued()
 		if busy || sent-p.lookedAt >= lookAfter {
 			p.lookedAt, p.orphaned = sent, p.peer.Orphan(p.app, busy || p.writes.idle() < refillLag)
@@ -61,6 +67,9 @@ func (p *Pair) expectMessage() {
 // awaitReader holds a reset back until the application has read what is before it, or
 // writes. Node.js takes a reset that it finds behind unread bytes for a clean end.
 func (p *Pair) awaitReader() {
+	if p.appIsRemote() {
+		return
+	}
 	var last uint64
 	began := time.Now()
 	for wait, readAt := time.Millisecond, began; !p.refused.Load(); wait = min(2*wait, maxReadPoll) {

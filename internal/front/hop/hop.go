@@ -115,6 +115,7 @@ func (h *Hop) Close() {
 
 // Serve carries users through a network until ctx ends.
 func (h *Hop) Serve(ctx context.Context, room front.Listener, network front.Network) {
+	room.Remote = true // a search would read the addresses of every network namespace, and any stranger could cause one
 	var serving sync.WaitGroup
 	defer serving.Wait()
 	flows := newFlows(network, &h.users)
