@@ -32,7 +32,10 @@ func (s *Session) addHint(d *draft, bits byte) {
 
 // takeHint takes the hint of a packet of that size. If the packet before it on
 // its path has arrived, gap is how long ago, and otherwise Never.
-func (s *Session) takeHint(h wire.Hint, size int, gap time.Duration) {
+func (s *Session) takeHint(p *path, h wire.Hint, size int, gap time.Duration) {
+	if s.config.Role == Client && p.SelfPaced && h.Bits&wire.HintProxied != 0 {
+		p.pipe.proxy.toldTo = s.now + proxiedMemory
+	}
 	if s.config.Role == Client && h.Bits&wire.HintOverloaded != 0 {
 		s.congestion.overloadedTo = s.now + overloadedMemory
 	}

@@ -46,6 +46,8 @@ type pipe struct {
 	late     rate.Mean  // of its packets, too late for a call
 	reorders bool       // the peer reads it out of order
 
+	proxy proxyPipe
+
 	delivered, received rate.Recent // our bytes, and the peer's
 
 	// The path carries bulk until bulkTo is receipted, and is lagging until
@@ -66,6 +68,7 @@ type pipes struct {
 	backedUpTo    Time
 	least         time.Duration // round trip, of any
 	route         routeMeter
+	proxy         proxy
 	stalledAt     Time
 	fullTo        Time      // a while after the link last had fullQueue
 	calm          int       // packets receipted since the last stall

@@ -42,7 +42,7 @@ func (s *Session) reviewBacklog(usable []*path) {
 
 // backedUp reports that there are several Ordered paths, and all are late and slow.
 func (s *Session) backedUp() bool {
-	return s.now < s.pipes.backedUpTo && s.turns.ordered && !s.allFreeze && s.lonePipe() == nil
+	return s.now < s.pipes.backedUpTo && s.turns.ordered && !s.turns.proxied && !s.allFreeze && s.lonePipe() == nil
 }
 
 // drains reports whether p is likely to deliver all that it holds within span.

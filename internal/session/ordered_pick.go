@@ -39,9 +39,17 @@ const (
 // passBlockedTurn returns the stream to serve in place of next. Bulk whose paths
 // are full gives up its turn to short flights that have a path.
 func (s *Session) passBlockedTurn(usable []*path, next *Stream) *Stream {
+	if s.turns.first() == 0 || s.turns.classes[0].Len() == 0 || next == nil || next.lane() == shortLane {
+		return next
+	}
 	var list [maxPaths]*path
-	if s.turns.first() > 0 && s.turns.classes[0].Len() > 0 && next != nil && next.lane() != shortLane &&
-		s.bulkPipe(usable, next) == nil && len(s.expressPipes(usable, list[:0], shortLane)) > 0 {
+	var blocked bool
+	if s.turns.proxied {
+		blocked = s.pickProxied(usable, false) == nil && s.pickProxied(usable, true) != nil
+	} else {
+		blocked = s.bulkPipe(usable, next) == nil && len(s.expressPipes(usable, list[:0], shortLane)) > 0
+	}
+	if blocked {
 		s.turns.turn++
 		return s.turns.peek()
 	}
@@ -67,6 +75,9 @@ func (s *Session) pickPipe(usable []*path, kind work, l lane, next *Stream) (p *
 	}
 	if kind == workDatagram {
 		s.pipes.callTo = min(max(s.pipes.callTo, s.now)+maxCallGap, s.now+callMemory)
+	}
+	if s.turns.proxied {
+		return s.pickProxied(usable, true), false
 	}
 	if p = s.callPipe(usable); kind == workDatagram && s.datagrams.sparse.Len() > 0 && p != nil && s.prompt(p) {
 		return p, false // copies would only make holes for short flights
@@ -116,6 +127,9 @@ func (s *Session) copying() bool {
 // bulkPipe returns the path for the next packet of bulk. Both ends take the
 // oldest that has not proved slow, so that its receipts come back on it too.
 func (s *Session) bulkPipe(usable []*path, next *Stream) (best *path) {
+	if s.turns.proxied {
+		return s.pickProxied(usable, false)
+	}
 	// Short flights overdraw the windows, and must not shut out the turns of others.
 	urgent := next.class() == 0 || s.turns.first() > 0 && !s.pipes.alone
 	var list [maxPaths]*path

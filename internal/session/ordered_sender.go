@@ -51,6 +51,9 @@ func (pipeSender) measured(s *Session, p *path, e *sentPacket, m sample) {
 	if p.feed != nil {
 		s.compareReach(p, e, m.rtt)
 	}
+	if p.proxied() {
+		s.measureProxied(p, e, m.rtt)
+	}
 	l, rtt, step := &p.pipe, m.rtt, m.step
 	if l.first = cmp.Or(l.first, rtt); l.least == 0 || rtt < l.least {
 		l.least = rtt

@@ -60,7 +60,7 @@ func (s *Session) HandlePacket(now Time, id PathID, number uint64, packet []byte
 	if p.Resends && a.receipts > 0 {
 		s.dropLateDatagrams(events)
 	}
-	s.takeHint(a.hint, len(packet), gap)
+	s.takeHint(p, a.hint, len(packet), gap)
 	p.health.RoundTrip(a.left)
 	if !a.refused {
 		p.arrived.Add(now, number)

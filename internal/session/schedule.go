@@ -36,9 +36,13 @@ type schedule struct {
 	lastUser User // who had the last of the turns that go round the users
 	ordered  bool // the paths in use are Ordered
 	steered  bool // and their uplink's controller paces the first of them
+	proxied  bool // or a proxy ends its TCP
 	crawling bool
 	ration   ration
 }
+
+// governed reports that the paths in use have windows, and carry the later classes apart from the first.
+func (q *schedule) governed() bool { return q.ordered && !q.steered && !q.proxied }
 
 // place is a stream's standing in the schedule.
 type place struct {
@@ -54,7 +58,7 @@ func (st *Stream) class() int {
 	q := &st.s.turns
 	for class, limit := range classLimits {
 		// A flight that is known to be long need not hold up the short ones first.
-		if st.place.flight < limit && (class > 0 || q.ordered && !q.steered || q.crawling || st.short()) {
+		if st.place.flight < limit && (class > 0 || q.governed() || q.crawling || st.short()) {
 			return class
 		}
 	}
@@ -109,7 +113,7 @@ func (q *schedule) first() int {
 		}
 	}
 	switch {
-	case (q.ordered && !q.steered || q.crawling) && q.turn%laterSlowTurn == 0:
+	case (q.governed() || q.crawling) && q.turn%laterSlowTurn == 0:
 		return 1 + q.turn/laterSlowTurn%bulkClass
 	case q.turn%laterTurn == 0:
 		return 1 + q.turn/laterTurn%bulkClass

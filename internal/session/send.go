@@ -117,7 +117,7 @@ func (s *Session) draftAnswer(d *draft, p *path, probe bool) {
 	if probe && s.config.Role == Client && s.congestion.backoff > 0 {
 		s.addRequests(d)
 	}
-	s.addHint(d, s.loadHints())
+	s.addHint(d, s.loadHints()|s.pathHints(p))
 	if probe || len(d.bytes) == 0 {
 		d.pad(1 + s.random.IntN(16))
 	}
@@ -163,9 +163,12 @@ func (s *Session) draftPayload(d *draft, usable []*path) *path {
 		return p
 	}
 	s.blocks.on, s.turns.ordered = s.protecting(usable), usable[0].SelfPaced
-	s.turns.steered = usable[0].steered()
+	s.turns.steered, s.turns.proxied = usable[0].steered(), usable[0].proxied()
 	if s.turns.crawling = s.pace() < crawl; s.turns.ordered {
 		s.reviewBacklog(usable)
+	}
+	if s.turns.proxied && s.config.Role == Exit {
+		s.shed()
 	}
 	next := s.turns.peek()
 	if yielding {
@@ -251,7 +254,7 @@ func (s *Session) draftPayload(d *draft, usable []*path) *path {
 		s.addDate(d)
 	}
 	d.limit = MaxPacket
-	if s.addHint(d, s.couple(d, p)); bulk {
+	if s.addHint(d, s.couple(d, p)|s.pathHints(p)); bulk {
 		s.chargeRun(d)
 		return p
 	}

@@ -67,6 +67,8 @@ func (s *Session) continuesSteered(p *path) bool {
 // care returns how p's relay should send a packet.
 func (s *Session) care(p *path, d *draft) steer.Care {
 	switch {
+	case p.proxied():
+		return steer.Plain
 	case !p.steered() || !s.turns.ordered || s.allFreeze:
 		return steer.Governed
 	case !p.health.Proven():

@@ -8,6 +8,7 @@ const (
 	HintBacklog                // it has more to send than its rate allows
 	HintFollows                // this packet left at the same instant as the one before it on its path
 	HintTimed                  // Bytes and Micros follow
+	HintProxied                // a proxy ends the TCP of this packet's path
 )
 
 // The sizes of a hint, with the padding before it.
