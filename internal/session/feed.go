@@ -13,10 +13,6 @@ import (
 // since it waits behind every hole. See journal/one-controller-for-tcp.md.
 
 const (
-	// A receipt that takes under sameEnd longer than TCP's acknowledgement shows that the TCP ends at the client.
-	sameEnd = 6 * time.Millisecond
-	// After so many that all took longer, it is taken to end at a proxy.
-	proxyReceipts = 4
 	// A relay has stopped reporting if a packet has been receipted that left so long after its last report.
 	reportSilence = 2 * time.Second
 	// maxFed bounds the packets that are remembered for reports.
@@ -25,26 +21,16 @@ const (
 	framing = 50
 )
 
-// A reach is where a relay's TCP is known to end.
-type reach uint8
-
-const (
-	reachUnknown reach = iota
-	reachProxy         // which a later receipt may yet disprove
-	reachClient
-)
-
 // A feed is what an exit knows of a path from its relay's reports.
 type feed struct {
-	reach    reach
-	receipts int  // that have been compared with its delay
-	blind    bool // see steer.Blind
-	heardAt  Time
-	serial   uint32
-	counts   steer.Counts
-	clock    uint32        // the exit's, less the relay's, in microseconds
-	trunk    time.Duration // round trip
-	least    time.Duration // round trip of the relay's TCP
+	reachTest
+	blind   bool // see steer.Blind
+	heardAt Time
+	serial  uint32
+	counts  steer.Counts
+	clock   uint32        // the exit's, less the relay's, in microseconds
+	trunk   time.Duration // round trip
+	least   time.Duration // round trip of the relay's TCP
 
 	// sent holds the packets up to the path's next. Those below through have arrived, or will be resent.
 	sent    ring.Queue[fedPacket]
@@ -64,7 +50,7 @@ type fedPacket struct {
 }
 
 // steered reports that the uplink's controller paces p.
-func (p *path) steered() bool { return p.feed != nil && p.feed.reach == reachClient && !p.feed.blind }
+func (p *path) steered() bool { return p.feed != nil && p.feed.reach >= reachAssumed && !p.feed.blind }
 
 // fed returns what is remembered of a packet, or nil.
 func (p *path) fed(number uint64) *fedPacket {
@@ -104,6 +90,7 @@ func (s *Session) HandleReport(now Time, id PathID, r *steer.Report) {
 	}
 	f.serial, f.heardAt, f.blind, f.least = r.Serial, now, r.Flags&steer.Blind != 0, r.Least.Duration()
 	s.takeRoom(p, r)
+	f.countLosses(now, r.Firsts)
 	if r.Flags&steer.HasThrough != 0 {
 		f.through = max(f.through, min(p.unwrap(r.Through)+1, p.next))
 	}
@@ -138,28 +125,6 @@ func (s *Session) takeRoom(p *path, r *steer.Report) {
 	}
 	f.trunk += (trunk - f.trunk) / 8
 	f.trunk = min(f.trunk, trunk)
-}
-
-// compareReach takes the round trip of a packet's receipt.
-func (s *Session) compareReach(p *path, e *sentPacket, rtt time.Duration) {
-	f := p.feed
-	if e.At > f.heardAt+reportSilence {
-		p.feed = nil
-		return
-	}
-	if f.reach == reachClient || f.trunk == 0 {
-		return
-	}
-	link := f.trunk + f.least
-	if f.delay.Measured() {
-		link = f.delay.Least()
-	}
-	f.receipts++
-	if rtt < link+sameEnd+f.delay.Noise {
-		f.reach = reachClient
-	} else if f.receipts >= proxyReceipts {
-		f.reach = reachProxy
-	}
 }
 
 // forgetFed drops the packets that no report is likely to name.
