@@ -25,6 +25,8 @@ const (
 	// For a long one it is tightRounds, or growRounds while the path shows no queue. It is up
 	// to freeRounds, which cover the waits for holes, as far as short flights are prompt all the same.
 	longFloor, tightRounds, growRounds, freeRounds = 3 * MaxPacket, 1.3, 2, 5
+	// There are holes to cover for so long after a stall.
+	holesFor = time.Second
 	// With nothing interactive about, it is aloneRounds.
 	aloneRounds = 4.5
 	// A packet is prompt within so many round trips. A path that has held one for stuckRounds gets no more of a long flight.
@@ -155,7 +157,7 @@ func (s *Session) proxiedRoom(p *path, short bool) int {
 		rounds = 0 // a burst would lengthen what is to be measured
 	case s.now >= s.pipes.reservedTo:
 		floor, rounds = 2*shortFloor, aloneRounds
-	case s.now < t.promptAt+s.proxySpan(1):
+	case s.now < t.promptAt+s.proxySpan(1) && s.now < s.pipes.stalledAt+holesFor:
 		rounds += (freeRounds - tightRounds) * min(t.prompt.Value/promptEnough, 1)
 	case s.held(p) > s.proxySpan(stuckRounds):
 		return 0
@@ -174,13 +176,15 @@ func (s *Session) shed() {
 	line := &s.turns.classes[0]
 	waited := func(st *Stream) time.Duration { return s.now - max(st.place.since, st.place.sentAt) }
 	for range min(line.Len(), mostPassed) {
-		wait := waited(line.front())
+		st := line.front()
+		wait := waited(st)
 		if wait > overloadWait {
 			s.pipes.proxy.overloadedTo = s.now + overloadFor
 		}
 		if wait < freshFor || !s.overloaded() {
 			return
 		}
-		line.push(line.pop())
+		line.pop(st.place.user)
+		line.push(st)
 	}
 }

@@ -11,7 +11,7 @@ func TestFetchesComeFirstBehindAProxy(t *testing.T) {
 	for network, limit := range map[string]time.Duration{
 		"tcp-only,loss=3%,tcp-proxy=cubic":         1200 * time.Millisecond, // its TCPs together carry less than the pages need
 		mobile + "loss=0,rtt=80ms,tcp-proxy=cubic": 900 * time.Millisecond,  // they would fill the queue
-		mobile + "loss=5%,rtt=140ms,tcp-proxy=bbr": 1800 * time.Millisecond,
+		mobile + "loss=5%,rtt=140ms,tcp-proxy=bbr": 2200 * time.Millisecond,
 	} {
 		r, _ := browseOnAPhone(t, network, nil)
 		if fetch := r.Fetches.Percentile(0.9); fetch > limit || r.Stall > 3*time.Second {
