@@ -21,3 +21,28 @@ func TestOnlyAFlowsOwnEndPutsOffItsDate(t *testing.T) {
 		t.Errorf("the new flow was dated %v late, and the one that came back %v", starts[1].Time.Sub(arrived), starts[2].Time.Sub(arrived))
 	}
 }
+
+// The client sends every 20 s. The middlebox is 15 s late in reading that, as on a machine that is overloaded.
+func TestAFlowIsNotForgottenWhileItsPacketsWaitToBeRead(t *testing.T) {
+	for name, c := range map[string]struct {
+		gap    time.Duration
+		starts int
+	}{"kept alive": {20 * time.Second, 1}, "silent": {31 * time.Second, 2}} {
+		t.Run(name, func(t *testing.T) {
+			const behind = 15 * time.Second
+			r := newRig(t, "open,udp-idle=30s")
+			key, other := udpFlow(1, 1, 1), udpFlow(2, 1, 2)
+			r.send(key, Up, 100)
+			sent := r.now.Add(c.gap)
+			for r.now.Before(sent.Add(behind)) {
+				r.sleep(time.Second)
+				r.Handle(r.now, Packet{Flow: other, Dir: Up, Size: 100, Arrived: r.now.Add(-min(r.now.Sub(epoch)/2, behind))})
+				r.send(key, Down, 100)
+			}
+			r.Handle(r.now, Packet{Flow: key, Dir: Up, Size: 100, Arrived: sent})
+			if got := len(r.logged(EventFlowStart)) - 1; got != c.starts {
+				t.Errorf("the flow began %d times, want %d", got, c.starts)
+			}
+		})
+	}
+}

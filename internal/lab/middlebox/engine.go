@@ -58,6 +58,8 @@ type Engine struct {
 	lastNeighbour  netip.Addr
 	beside         [2]Count // what all neighbours have had delivered
 
+	behind time.Duration // the longest that a packet has waited in a socket
+
 	flows          map[FlowKey]*flow
 	relays         map[netip.AddrPort]*relay
 	relayList      []*relay

@@ -12,7 +12,16 @@ import (
 func (e *Engine) track(now time.Time, p *Packet) *flow {
 	f := e.flows[p.Flow]
 	opens := p.Dir == Up && (p.SYN || p.Flow.Proto == UDP)
-	if f != nil && (e.idle(now, f) || opens && f.ended) {
+	arrived := now
+	if !p.Arrived.IsZero() && p.Arrived.Before(now) {
+		arrived = p.Arrived
+	}
+	e.behind = max(e.behind, now.Sub(arrived))
+	asOf := arrived
+	if p.Dir == Down {
+		asOf = e.allRead(now) // the client's packets come by another socket
+	}
+	if f != nil && (e.idle(asOf, f) || opens && f.ended) {
 		e.forget(now, f, "idle")
 		f = nil
 	}
@@ -23,7 +32,7 @@ func (e *Engine) track(now time.Time, p *Packet) *flow {
 		f = e.open(now, p.Flow, p.Arrived)
 	}
 	if p.Dir == Up {
-		f.heard = now
+		f.heard = arrived
 		if f.quiet && !f.ended && (p.Payload > 0 || p.SYN) {
 			f.quiet = false
 			e.emit(now, f.event(EventFlowSent))
@@ -92,6 +101,10 @@ func (e *Engine) countDial(now time.Time, s *subscriber) {
 	}
 }
 
+// allRead returns a time from before which no packet still waits in a socket. A flow is not idle
+// just because the middlebox is late in reading it. A backlog that is still growing has yet to show in full.
+func (e *Engine) allRead(now time.Time) time.Time { return now.Add(-2 * e.behind) }
+
 func (e *Engine) idle(now time.Time, f *flow) bool {
 	limit := tcpIdle
 	if f.key.Proto == UDP {
@@ -136,7 +149,7 @@ func (e *Engine) sweep(now time.Time) {
 	}
 	for _, f := range e.flowsWhere(func(f *flow) bool {
 		f.recent /= 2
-		return e.idle(now, f)
+		return e.idle(e.allRead(now), f)
 	}) {
 		e.forget(now, f, "idle")
 	}
