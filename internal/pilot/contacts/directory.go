@@ -66,6 +66,7 @@ type Directory struct {
 	invited int
 	retired []fleet.NodeID // exits never to be asked, in rising order; replaced whole
 	advice  advice.Advice
+	ratings map[netip.AddrPort]advice.Rating // from advice
 	names   Names
 	leads   []advice.Lead
 	// retiredRelays may have been seized, so no link or list brings one back. It only grows.
@@ -238,7 +239,8 @@ func (d *Directory) Advice(addr netip.AddrPort, kind carrier.Kind) ways.Advice {
 	if d.isCell(addr) || len(d.relays) == 0 {
 		return ways.Advice{Weight: 1, Cell: true}
 	}
-	if r := d.advice.For(addr); d.shuns && r.Kinds[kind] != advice.Works && !r.Back {
+	r := d.rating(addr)
+	if d.shuns && r.Kinds[kind] != advice.Works && !r.Back {
 		return ways.Advice{Verdict: advice.Blocked, Weight: 1}
 	}
 	if len(d.advice) == 0 && addr == d.relays[0].Addr {
@@ -246,8 +248,21 @@ func (d *Directory) Advice(addr netip.AddrPort, kind carrier.Kind) ways.Advice {
 		// one of which this account is a juror, so trying it tells the fleet most.
 		return ways.Advice{Weight: jurorPull}
 	}
-	r, leftOut := d.advice.For(addr), slices.ContainsFunc(d.others, func(o fleet.Relay) bool { return o.Addr == addr })
+	leftOut := slices.ContainsFunc(d.others, func(o fleet.Relay) bool { return o.Addr == addr })
 	return ways.Advice{Verdict: r.Kinds[kind], Weight: float64(r.Weight) / advice.EvenWeight, Back: r.Back, LeftOut: leftOut}
+}
+
+// rating remembers what it looks up, since every plan asks about every relay.
+func (d *Directory) rating(addr netip.AddrPort) advice.Rating {
+	r, known := d.ratings[addr]
+	if !known {
+		if d.ratings == nil {
+			d.ratings = map[netip.AddrPort]advice.Rating{}
+		}
+		r = d.advice.For(addr)
+		d.ratings[addr] = r
+	}
+	return r
 }
 
 // LearnAdvice takes an exit's advice in place of any earlier, and reports
@@ -258,7 +273,7 @@ func (d *Directory) LearnAdvice(p []byte) (changed bool) {
 		return false
 	}
 	changed = !next.SameVerdicts(d.advice)
-	d.advice = next
+	d.advice, d.ratings = next, nil
 	return changed
 }
 
