@@ -117,9 +117,24 @@ func (x *Exit) verify(h *join.Hello) (fleet.Account, error) {
 		defer x.sessions.unlock(e)
 		return x.env.Fleet.Terms(s.account), nil
 	}
+	c := e.claimant
 	x.sessions.unlock(e)
+	if c != nil && c.credential == credentialOf(h) {
+		return x.env.Fleet.Terms(c.account), nil
+	}
 	account, err := x.node.Authority.VerifySession(h.Token, h.Session, h.Proof)
+	if err == nil && (h.Intent == join.Ask || h.Intent == join.Takeover) {
+		e = x.sessions.lock(h.Session)
+		e.claimant = &claimant{credentialOf(h), account}
+		x.sessions.unlock(e)
+	}
 	return x.env.Fleet.Terms(account), err
+}
+
+// A claimant is a token whose signatures have been checked for one session.
+type claimant struct {
+	credential uint64
+	account    fleet.Account
 }
 
 func credentialOf(h *join.Hello) uint64 { return maphash.Bytes(hashSeed, h.Token) }

@@ -53,6 +53,8 @@ type entry struct {
 	last      bool
 	depositAt standby.Time // when such a copy may first be given to another exit
 	charge    copyCharge
+	// claimant has shown its right to the copy. A takeover can take several Hellos.
+	claimant *claimant
 }
 
 type sessionTable struct {
