@@ -3,12 +3,27 @@ package exit
 import (
 	"time"
 
-	"larchway.example/larchway/internal/standby"
+	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/trunk"
 )
 
 // warnings are the gaps between repeats of a notice, which nothing answers.
 var warnings = []time.Duration{10 * time.Millisecond, 20 * time.Millisecond, 40 * time.Millisecond, 130 * time.Millisecond, 600 * time.Millisecond}
+
+const (
+	// takeoverCost is about what one takes of a standby's core, with the joins that follow it.
+	takeoverCost = 3 * time.Millisecond
+	// Orphans are a crowd if they would take this long.
+	leastSpread = 2 * time.Second
+)
+
+// spreadFor returns the time over which so many orphans should take over, or zero if all may come at once.
+func spreadFor(orphans int) time.Duration {
+	if spread := time.Duration(orphans) * takeoverCost; spread >= leastSpread {
+		return spread
+	}
+	return 0
+}
 
 // depositAfter lets the clients that are in use take over first, which makes a deposit needless.
 const depositAfter = 1500 * time.Millisecond
@@ -22,7 +37,7 @@ func (x *Exit) warnOrphans() {
 			orphans, e.depositAt = append(orphans, e), x.now()+depositAfter
 		}
 	})
-	x.warn(orphans, warnings)
+	x.warn(orphans, 0)
 	if len(orphans) > 0 {
 		x.env.Clock.AfterFunc(depositAfter, func() { x.sessions.each(x.deposit) })
 	}
@@ -46,32 +61,39 @@ func (x *Exit) reviewCopy(e *entry) bool {
 	return e.orphaned
 }
 
-func (x *Exit) warn(orphans []*entry, gaps []time.Duration) {
+// warn sends one round of notices. A crowd's repeats take each route in turn, since
+// nearly all have heard the first round, and every packet makes a client test its carrier.
+func (x *Exit) warn(orphans []*entry, round int) {
 	if len(orphans) == 0 || x.ctx.Err() != nil {
 		return
 	}
 	type notice struct {
-		to     trunk.Route
-		packet []byte
+		to trunk.Route
+		join.Notice
 	}
 	var notices []notice
+	spread := spreadFor(len(orphans))
 	for _, e := range orphans {
 		e.mu.Lock()
 		if x.reviewCopy(e) {
-			e.ledger.Warn(func(r standby.Route, packet []byte) {
-				notices = append(notices, notice{trunk.Route{Relay: r.Relay, Carrier: r.Carrier}, packet})
-			})
+			n, routes := e.ledger.Notice()
+			n.Spread = spread
+			for i, r := range routes {
+				if round == 0 || spread == 0 || i == round%len(routes) {
+					notices = append(notices, notice{trunk.Route{Relay: r.Relay, Carrier: r.Carrier}, n})
+				}
+			}
 		}
 		e.mu.Unlock()
 	}
 	out := <-x.spares
 	out.Begin()
 	for _, n := range notices {
-		out.Add(n.to, n.packet)
+		out.Add(n.to, n.Seal())
 	}
 	out.Send()
 	x.spares <- out
-	if len(gaps) > 0 {
-		x.env.Clock.AfterFunc(gaps[0], func() { x.warn(orphans, gaps[1:]) })
+	if round < len(warnings) {
+		x.env.Clock.AfterFunc(warnings[round], func() { x.warn(orphans, round+1) })
 	}
 }

@@ -162,8 +162,9 @@ func TestAHelloNeedsTheSessionsPrivateKey(t *testing.T) {
 
 func TestANoticeIsForOneGeneration(t *testing.T) {
 	id := SessionID{1}
-	a, b := Notice(id, 2, 3), Notice(id, 2, 3)
-	if !IsNotice(a, id, 2, 3) || IsNotice(a, id, 2, 4) || IsNotice(a, id, 1, 3) || IsNotice(a, SessionID{2}, 2, 3) || IsNotice(Unknown(0), id, 2, 3) {
+	n := Notice{Session: id, Epoch: 2, Generation: 3}
+	a, b := n.Seal(), n.Seal()
+	if !isNotice(a, id, 2, 3) || isNotice(a, id, 2, 4) || isNotice(a, id, 1, 3) || isNotice(a, SessionID{2}, 2, 3) || isNotice(Unknown(0), id, 2, 3) {
 		t.Error("a notice must pass for exactly its own session, epoch and generation")
 	}
 	if bytes.Contains(b, a[1:7]) || bytes.Contains(b, a[len(a)-6:]) {
@@ -204,7 +205,7 @@ func FuzzMessages(f *testing.F) {
 		_, _ = parseWelcome(p)
 		_, _ = ParseNumber(p)
 		_, _ = Receive(key, p)
-		IsNotice(p, SessionID{}, 1, 1)
+		isNotice(p, SessionID{}, 1, 1)
 		new(RelayAssembler).Add(NoteRelays, p)
 	})
 }

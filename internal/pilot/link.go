@@ -242,7 +242,7 @@ func (p *Pilot) handleMessages(now Time, id CarrierID, msgs []carrier.Message) {
 		}
 		if m.Type == carrier.Pong || m.Type == carrier.MoreFiller {
 			p.hear(now, l, len(m.Payload))
-		} else {
+		} else if !p.onlyWarns(now, l, m) {
 			p.hear(now, l, 0)
 		}
 		switch m.Type {
@@ -270,6 +270,15 @@ func (p *Pilot) handleMessages(now Time, id CarrierID, msgs []carrier.Message) {
 		}
 		p.dirty = true
 	}
+}
+
+// onlyWarns reports whether m is word of a lost exit, to a session that has no user waiting. To count it as
+// heard would have every carrier of every such session pinged, just when the others are failing over.
+func (p *Pilot) onlyWarns(now Time, l *link, m carrier.Message) bool {
+	if p.pool.InUse || p.ended() || !l.Confirmed || l.State != pool.Active {
+		return false
+	}
+	return m.Type == carrier.Data && join.LooksLikeNotice(m.Payload) || m.Type == carrier.NoExit && p.sessions.Lead().AwaitsItsTurn(now)
 }
 
 func (p *Pilot) hear(now Time, l *link, size int) {

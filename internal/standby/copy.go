@@ -74,9 +74,7 @@ func (l *Ledger) Source(now Time) (exit uint16, ok bool) {
 	return l.source, l.role == Copy && !l.expired(now)
 }
 
-// Warn sends a copy's client notice that the primary is lost, on each route.
-func (l *Ledger) Warn(send func(Route, []byte)) {
-	for _, r := range l.routes {
-		send(r, join.Notice(l.session, l.epoch, l.generation))
-	}
+// Notice returns what tells a copy's client that the primary is lost, and the ways to that client.
+func (l *Ledger) Notice() (join.Notice, []Route) {
+	return join.Notice{Session: l.session, Epoch: l.epoch, Generation: l.generation}, l.routes
 }

@@ -1,9 +1,11 @@
 package failover
 
 import (
+	"slices"
 	"time"
 
 	"larchway.example/larchway/internal/join"
+	"larchway.example/larchway/internal/session"
 )
 
 // A standby that loses the primary says so unasked. That proves nothing, since
@@ -15,6 +17,9 @@ const (
 	// raceGap is the gap between rounds for each carrier, so few carriers take little longer than four.
 	raceGap    = 6 * time.Millisecond
 	raceLength = time.Second
+	// racePings bring the pongs that a takeover needs at 30% loss each way. If they have not, the
+	// answers are more likely late than lost, and the pool's own pings supply the rest.
+	racePings = 36
 	// idleSpread keeps idle sessions, which are most, out of the way of those whose users wait.
 	idleSpread = 4 * time.Second
 	// A user who has paused for less than longPause is likely to be back within that time, and does not count as idle.
@@ -27,22 +32,38 @@ type notice struct {
 	at         Time   // when it came; zero once the primary has answered
 	actAt      Time
 	nextRound  Time
+	pings      int           // of the race so far
+	spread     time.Duration // as the standby said
 	// rumoured is when a relay told an idle session that it cannot reach the primary; zero once that has answered.
 	rumoured Time
 }
 
 func (s *Session) handleNotice(now Time, exit uint16, packet []byte) {
-	if s.search != nil || exit != s.standby || s.generation <= s.notice.generation || !join.IsNotice(packet, s.id, s.epoch, s.generation) {
+	if s.search != nil || exit != s.standby || s.generation <= s.notice.generation {
 		return
 	}
-	s.notice = notice{generation: s.generation, at: now, actAt: now}
-	if now >= s.Core.LastActive()+longPause {
-		s.notice.actAt += s.m.between(idleSpread/4, idleSpread)
+	spread, ok := join.Notice{Session: s.id, Epoch: s.epoch, Generation: s.generation}.Open(packet)
+	if !ok {
+		return
 	}
+	longest := longestTurn(now-s.Core.LastActive(), spread)
+	s.notice = notice{generation: s.generation, at: now, actAt: now + s.m.between(longest/4, longest), spread: spread}
 	s.nextAsk, s.fromStandby = now, false // what it said before is out of date
 	s.dropQuestions(now)
 	s.Core.HoldNew(true)
 	s.m.host.Replan()
+}
+
+// longestTurn returns how long a session may put off acting on a notice, unless it is used meanwhile.
+// In a crowd, those whose users have been quiet for longest go last.
+func longestTurn(quiet, spread time.Duration) time.Duration {
+	switch {
+	case spread > 0:
+		return min(quiet/2, max(spread, idleSpread))
+	case quiet >= longPause:
+		return idleSpread
+	}
+	return 0
 }
 
 // hearRumour holds back an idle session's next streams until the primary has answered. Once sent,
@@ -73,10 +94,18 @@ func (s *Session) reviewNotice(now Time) {
 	if s.Core.Worked() >= s.notice.rumoured {
 		s.notice.rumoured = 0
 	}
-	if !s.Core.Idle() {
+	if s.notice.at > 0 && (s.Core.LastActive() > s.notice.at || s.awaitsPrimary()) {
 		s.use(now)
 	}
 }
+
+// awaitsPrimary reports whether the core is asking it something. Its retries would cost more than the race.
+func (s *Session) awaitsPrimary() bool {
+	return slices.ContainsFunc(s.Core.Paths(), func(p session.PathStatus) bool { return p.Awaiting })
+}
+
+// AwaitsItsTurn reports whether there is a notice on which it has yet to act.
+func (s *Session) AwaitsItsTurn(now Time) bool { return s.notice.at > 0 && now < s.notice.actAt }
 
 // accused reports whether there is a notice to act on.
 func (s *Session) accused(now Time) bool {
@@ -87,9 +116,14 @@ func (s *Session) racing(now Time) bool {
 	return s.search == nil && s.accused(now) && now < s.notice.actAt+raceLength && !s.m.host.Conditions(now).AllFreeze
 }
 
+// sendsRounds reports whether the race still probes the primary with each ping.
+func (s *Session) sendsRounds(now Time) bool {
+	return s.racing(now) && s.notice.pings < racePings && !s.evidence().convincing()
+}
+
 func (s *Session) planRace(now Time) {
 	host := s.m.host
-	if !s.racing(now) || s.evidence().convincing() || !host.Due(now, s.notice.nextRound) {
+	if !s.sendsRounds(now) || !host.Due(now, s.notice.nextRound) {
 		return
 	}
 	s.Core.Probe(now)
@@ -98,6 +132,7 @@ func (s *Session) planRace(now Time) {
 		if c.Alive && !c.Paused {
 			host.Ping(now, c.ID)
 			gap += raceGap
+			s.notice.pings++
 		}
 	}
 	gap = max(gap, 2*raceGap)

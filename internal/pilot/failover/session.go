@@ -173,6 +173,9 @@ func (s *Session) enterEpoch(now Time, j *joiner.Join, w join.Welcome, keys *joi
 		name = report.Failover
 		s.unhurried, s.Leaving = s.unhurried || s.Leaving, false // the deadline was the last exit's
 		s.sparesAt = now + s.m.between(sparesAfter/4, sparesAfter)
+		if s.notice.spread > 0 {
+			s.Troubled, s.Changed = false, now // or this very plan would join every carrier
+		}
 		if s.pledge.Made && w.Untouched > 0 {
 			s.Core.Recall(session.StreamID(max(s.pledge.From, w.Untouched)))
 		}

@@ -290,7 +290,9 @@ func (m *Manager) HandlePong(now Time, p Pong) {
 		accused := s.primaryStatus == standbySaysDead || s.primaryStatus == othersSayDead || s.sparing(s.evidence())
 		unheardFrom := s.unreached && !slices.Contains(s.unreachedOn, p.On) // this relay has yet to have its say
 		if accused || unheardFrom || s.primaryStatus == nobodyKnows && p.PathFailed && m.NeedsPongs() && !m.host.Conditions(now).Congested {
-			s.Core.Probe(now)
+			if !s.sendsRounds(now) {
+				s.Core.Probe(now)
+			}
 			s.Hurry(now, p.On)
 		}
 	}
