@@ -23,9 +23,11 @@ const (
 	newcomer = time.Minute
 
 	// One burn is news to most sessions, just as its users are all redialling. So the
-	// notes, and the lists that may go with them, leave in batches.
-	adviceBatch = 10
-	adviceGap   = 20 * time.Millisecond
+	// notes, and the lists that may go with them, leave in batches. These are
+	// large enough to reach all within adviceRound, unless the exit is short of CPU.
+	leastAdviceBatch = 10
+	adviceGap        = 20 * time.Millisecond
+	adviceRound      = 1500 * time.Millisecond
 
 	// A client sends reports once a second at most. Each costs a ranking of all relays.
 	readEvery = 500 * time.Millisecond
@@ -309,14 +311,25 @@ func (x *Exit) followBoard() {
 				stale = append(stale, s)
 			}
 		})
-		rest = 10 * time.Since(start) // so the search takes a tenth of a core at most
-		for batch := range slices.Chunk(stale, adviceBatch) {
-			for _, s := range batch {
+		// The search takes a tenth of a core at most, unless news would then be late.
+		rest = min(10*time.Since(start), adviceRound)
+		for all := len(stale); len(stale) > 0; rest -= adviceGap {
+			next, n := time.Now().Add(adviceGap), min(adviceBatch(all, x.strained()), len(stale))
+			for _, s := range stale[:n] {
 				s.do(s.noteAdvice)
 			}
-			if rest -= adviceGap; !ctxtime.Sleep(x.ctx, adviceGap) {
+			stale = stale[n:]
+			if !ctxtime.SleepUntil(x.ctx, next) {
 				return
 			}
 		}
 	}
+}
+
+// adviceBatch returns how many sessions are told at once, when there is news for so many.
+func adviceBatch(sessions int, strained bool) int {
+	if strained {
+		return leastAdviceBatch
+	}
+	return max(leastAdviceBatch, sessions/int(adviceRound/adviceGap)+1)
 }
