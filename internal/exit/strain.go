@@ -17,8 +17,10 @@ import (
 const (
 	// strainedAfter is longer than a hiccup.
 	strainedAfter = 500 * time.Millisecond
-	// A strain of falterAfter slows admission for falterMemory.
+	// A strain of falterAfter slows admission for falterMemory, unless the loop's load is
+	// under falterLoad percent. Its cores are then far from full, and the delay was the machine's.
 	falterAfter, falterMemory = 100 * time.Millisecond, 5 * time.Second
+	falterLoad                = 60
 	// turnLateness is more than the longest that a receipt is put off on purpose.
 	turnLateness = 25 * time.Millisecond
 	// slowRations is the wait for a spare turn that leaves each download about 2 Mbit/s.
@@ -57,7 +59,7 @@ func (x *Exit) saturated() bool { return x.overloaded(x.now()) || x.loop.SpareWa
 // noteWait begins the session's turn.
 func (s *live) noteWait(now session.Time, t loop.Turn) {
 	x := s.exit
-	if x.loop.Strain() >= falterAfter {
+	if x.loop.Strain() >= falterAfter && x.loop.Load() >= falterLoad {
 		x.overload.falteredTo.Store(int64(now + falterMemory))
 	}
 	if t.Class == loop.Spare || t.Waited <= turnLateness || !x.strained() {

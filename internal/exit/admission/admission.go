@@ -31,7 +31,7 @@ type Load struct {
 	Sessions, Capacity int64
 	// A Strained exit rations bulk transfers for want of CPU. At a Saturated one that is no longer enough.
 	Strained, Saturated bool
-	// Faltered says that its cores have been behind of late, if only for a moment.
+	// Faltered says that its cores have been busy and behind of late, if only for a moment.
 	Faltered bool
 }
 
