@@ -67,6 +67,7 @@
 //
 // A standby that loses the primary sends the client a [Notice] unasked, and
 // answers Ask as it would Takeover. The client may use that offer or drop it.
+// If the standby is warning a crowd, a client whose user is not waiting takes its turn.
 //
 // To take over, the client detaches from its epoch for good and sends
 // [Takeover] with that epoch and the newest generation it echoed: first to the
