@@ -115,6 +115,7 @@ An entry is *current* if no later one overturns its decision or finding. Otherwi
 | [What an acknowledgement waits for](what-an-acknowledgement-waits-for.md) | Where a byte must be before it is confirmed | Current |
 | [Client as arbiter](client-as-arbiter.md) | Why the client decides who its primary is | Current |
 | [Fast failover](fast-failover.md) | Taking over in under a second | Current |
+| [A large exit's death](a-large-exits-death.md) | Why a crowd takes over in turn, and why its joins keep their handshakes | Current |
 | [Requests that outlive an exit](requests-that-outlive-an-exit.md) | Resending only what never reached a destination | Current |
 | [Session keys](session-keys.md) | Why no exit can join another's session | Current |
 | [Five minutes](five-minutes.md) | Whose clock ends a session | Current |
