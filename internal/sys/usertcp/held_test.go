@@ -131,3 +131,21 @@ func TestAResendAndWhatWaitedForItGetOneAcknowledgement(t *testing.T) {
 		t.Error("the box was not noticed")
 	}
 }
+
+func TestBareAcknowledgementsShowAHoleBehindThatBox(t *testing.T) {
+	for _, c := range []struct{ box, allowed bool }{{true, true}, {true, false}, {false, true}} {
+		e := newWire(1, 0).ends[0]
+		if e.undo.on = c.allowed; c.box {
+			e.release.count = sureReleases
+		}
+		var answer segment
+		for _, sentTo := range []uint32{100, 100, 300, 400} {
+			e.handle(time.Second, &segment{seq: e.RecvNext + sentTo, ack: e.SendNext}, e.deliver)
+			e.poll(time.Second, &answer)
+		}
+		guessed := len(answer.sacks) == 1 && uint32(answer.sacks[0].Start) == e.RecvNext+100 && uint32(answer.sacks[0].End) == e.RecvNext+300
+		if guessed != (c.box && c.allowed) || e.expected != 0 {
+			t.Errorf("%+v: the SACKs are %v, and %d bytes are acknowledged", c, answer.sacks, e.expected)
+		}
+	}
+}

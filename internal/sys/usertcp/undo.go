@@ -15,6 +15,12 @@ type stampedHole struct {
 	timestamp uint32
 }
 
+func (u *undoer) add(h stampedHole) {
+	if len(u.holes) < maxRuns {
+		u.holes = append(u.holes, h)
+	}
+}
+
 // echoFor returns the timestamp to remember of a segment with data, which has yet to be recorded.
 func (m *machine) echoFor(offset int64, s *segment) uint32 {
 	u := &m.undo
@@ -28,8 +34,8 @@ func (m *machine) echoFor(offset int64, s *segment) uint32 {
 	if len(m.runs) > 0 {
 		highest = m.runs[len(m.runs)-1].end
 	}
-	if offset > highest && len(u.holes) < maxRuns {
-		u.holes = append(u.holes, stampedHole{offset, s.timestamp})
+	if offset > highest {
+		u.add(stampedHole{offset, s.timestamp})
 	}
 	if len(u.holes) > 0 && offset < u.holes[0].end {
 		return u.holes[0].timestamp

@@ -110,6 +110,8 @@ func (m *machine) handle(now time.Duration, s *segment, deliver func(offset int6
 	}
 	if offset+int64(len(s.data)) > m.expected && len(s.data) > 0 {
 		m.watchRelease(now, offset, s)
+	} else if len(s.data) == 0 {
+		m.guessHeld(now, offset, s)
 	}
 	m.takeSkipped(now, offset, s.data, deliver)
 	m.arrived(now, offset, s, deliver)
@@ -142,6 +144,7 @@ func (m *machine) poll(now time.Duration, s *segment) bool {
 		m.repeatAck(s)
 	} else {
 		m.addAck(s, max(m.fit()-len(data), 0))
+		m.addGuess(now, s, m.fit()-len(data))
 	}
 	return true
 }
