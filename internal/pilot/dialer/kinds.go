@@ -330,7 +330,8 @@ func (s *Situation) spareKind(hopeful int) (kind carrier.Kind) {
 }
 
 // lacksSecond reports whether only one of the hopeful carriers can be counted on. One that is still
-// shaking hands may never finish, and where flows freeze, one that is not trusted may not last.
+// shaking hands may never finish, and one that is not trusted may not last. That
+// matters where flows are known to freeze, or where the fleet vouches for a relay that is still free.
 func (s *Situation) lacksSecond(hopeful int) bool {
 	shaking, trusted := false, 0
 	for _, c := range s.Pool.Carriers {
@@ -339,7 +340,9 @@ func (s *Situation) lacksSecond(hopeful int) bool {
 			trusted++
 		}
 	}
-	return hopeful == 1 || hopeful == 2 && shaking || trusted < 2 && s.Freezes()
+	vouched := func(r fleet.Relay) bool { return s.worksSomehow(r.Addr) && s.carrierTo(&r) == nil }
+	doubted := trusted < 2 && (s.Freezes() || slices.ContainsFunc(s.Directory.Relays(), vouched))
+	return hopeful == 1 || hopeful == 2 && shaking || doubted
 }
 
 // lookAgain gives up one carrier of a full set, now and then, to see whether a better
