@@ -192,10 +192,10 @@ func (s *Situation) rescueKind(device string) carrier.Kind {
 			cost += costBlockedKind
 		}
 		switch {
-		case h.attempts >= quickDials:
+		case h.attempts >= quickDials || !s.Freezes():
 		case s.udp() == udpSilent && overUDP(kind):
 			cost += costSilent
-		case s.udp() == udpWorks && kind.Ordered() && s.parked() && s.Pool.Lossy() && s.Freezes():
+		case s.udp() == udpWorks && kind.Ordered() && s.parked() && s.Pool.Lossy():
 			cost += costLossy
 		}
 		if s.deaf(kind) {

@@ -68,7 +68,7 @@ func (l *udpLoss) dialled(r *fleet.Relay) bool {
 
 // udp returns the state that the dials go by.
 func (s *Situation) udp() udpState {
-	if state := s.History.udp.state; state != udpWorks {
+	if state := s.History.udp.state; state != udpWorks && s.Freezes() {
 		return state
 	}
 	return udpWorks
@@ -77,7 +77,7 @@ func (s *Situation) udp() udpState {
 // flees reports whether w is a dial over TCP that takes UDP for blocked. Until one is answered,
 // that holds only while loss can explain their silence, since it may be the relays that are blocked.
 func (s *Situation) flees(w *want) bool {
-	if overUDP(w.Dial.Kind) || w.lastCall || !s.Freezes() {
+	if overUDP(w.Dial.Kind) || w.lastCall {
 		return false
 	}
 	return s.udp() == udpLost || s.udp() == udpSilent && s.byChance(w.Dial.Kind) > mereChance
