@@ -306,7 +306,8 @@ func (s *Situation) best(w *want) (best *fleet.Relay, ready Time) {
 		if cell := s.Directory.Advice(r.Addr, kind).Cell; cell && cellsTurn {
 			cost -= 2 * costOtherList
 		} else if cell {
-			if cost -= costOwn; demerits < 2 && w.Mode != Outage {
+			cost -= costOwn
+			if demerits < 2 && w.Mode != Outage {
 				demerits = 0 // the accounts service is told only of a second failure
 			}
 		}
@@ -322,7 +323,8 @@ func (s *Situation) best(w *want) (best *fleet.Relay, ready Time) {
 		if s.Pool.Any(func(c *pool.Carrier) bool { return c.Relay.ID == r.ID && c.State != pool.Failed && c != w.Victim }) {
 			cost += costSameRelay
 		}
-		if cost += suspicion + costPerDemerit*demerits + costOfChance*s.chance(&r, kind); cost < lowest {
+		cost += suspicion + costPerDemerit*demerits + costOfChance*s.chance(&r, kind)
+		if cost < lowest {
 			best, lowest = &relays[i], cost
 		}
 	}

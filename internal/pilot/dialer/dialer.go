@@ -4,6 +4,7 @@
 // the fleet's advice. It finds the client's [Mode], and a table says how freely
 // each mode spends. spare.go, rescue.go and lastcall.go say when, kinds.go says
 // by which kind, disguise.go with which name and hello, and choose.go to which relay.
+// lostudp.go changes the kind and the relay when UDP seems to have just been blocked.
 package dialer
 
 import (
@@ -149,7 +150,9 @@ func Next(s *Situation) Plan {
 		// However poor it is, it is all that works, and the dial may fail.
 		w.Victim = s.leastValuable(func(c *pool.Carrier) bool { return c.State == pool.Failed })
 	}
-	if w.At = pool.Never; !wanted || w.Victim == nil && len(s.Pool.Carriers) == pool.Size {
+	w.At = pool.Never
+	hasRoom := w.Victim != nil || len(s.Pool.Carriers) < pool.Size
+	if !wanted || !hasRoom {
 		if w.notBefore > s.Now {
 			w.At = w.notBefore
 		}
@@ -158,7 +161,8 @@ func Next(s *Situation) Plan {
 	if len(s.Pool.Carriers) < pool.Size {
 		w.Victim = nil
 	}
-	if w.Wanted, w.NoRoute = true, !s.routed(); w.NoRoute {
+	w.Wanted, w.NoRoute = true, !s.routed()
+	if w.NoRoute {
 		return w.Plan
 	}
 	if !w.lastCall { // whose slots only fit each other

@@ -144,21 +144,27 @@ func (h *History) share(d time.Duration) time.Duration { return d * time.Duratio
 
 // Planned takes what [Next] returned.
 func (h *History) Planned(now Time, p *Plan) {
-	if h.wanted = min(h.wanted, now); !p.Wanted {
-		h.wanted = pool.Never
+	h.wanted = heldSince(h.wanted, now, p.Wanted)
+	h.cutOff = heldSince(h.cutOff, now, p.cutOff)
+}
+
+// heldSince returns from when a condition has held, or pool.Never if it does not hold now.
+func heldSince(from, now Time, holds bool) Time {
+	if !holds {
+		return pool.Never
 	}
-	if h.cutOff = min(h.cutOff, now); !p.cutOff {
-		h.cutOff = pool.Never
-	}
+	return min(from, now)
 }
 
 // Dialled takes a plan that was carried out.
 func (h *History) Dialled(now Time, p *Plan, congested bool, luck uint64) {
 	h.count, h.last, h.wanted, h.luck = h.count+1, now, pool.Never, luck
-	if h.attempts++; p.Mode == Steady || p.Mode == Degraded {
+	h.attempts++
+	h.fruitless++
+	if p.Mode == Steady || p.Mode == Degraded {
 		h.attempts, h.tries = 1, nil // spares that fail must not use up an outage's quick dials
 	}
-	if h.fruitless++; p.Dial.Again {
+	if p.Dial.Again {
 		h.again[ways.PlaceOf(&p.Dial.Relay)] = now
 	}
 	h.retriedUsual = h.retriedUsual || p.Dial.Evasive && p.Dial.Disguise.Usual()
@@ -221,74 +227,103 @@ func (h *History) Changed(now Time, p *pool.Pool, c *pool.Carrier, from pool.Sta
 		h.Record.Passed(WayOf(&c.Dial), ways.Handshake)
 	}
 	switch {
-	case c.Alive() && (from == pool.Dialing || from == pool.Failed):
-		if from == pool.Dialing {
-			h.contrast(now, p)
-			h.upOn(p, c)
-		}
-		if from == pool.Dialing && c.Kind.Ordered() {
-			h.handshake = (cmp.Or(h.handshake, now-c.Dialled) + now - c.Dialled) / 2
-		}
-		h.attempts, h.tries, h.everUp, h.dialAnswered = 0, nil, true, false
-		if overUDP(c.Kind) {
-			h.udp = udpLoss{}
-		}
-		if from == pool.Dialing && h.silent.IsValid() {
-			h.Avoid(now, h.silent) // the link may well have been up for the dial before
-		}
-		h.silent, h.fresh, h.unmirrored, h.down = netip.AddrPort{}, nil, 0, nil
-		delete(h.demerit, ways.Place{Addr: c.Relay.Addr})
-		if delete(h.demerit, ways.PlaceOf(&c.Relay)); from == pool.Dialing {
-			h.device = c.Route.Device
-		} else {
-			h.returned, h.shortLived = now, max(h.shortLived-1, 0)
-		}
+	case c.Alive() && from == pool.Dialing:
+		h.cameUp(now, p, c)
+	case c.Alive() && from == pool.Failed:
+		h.works(c)
+		h.returned, h.shortLived = now, max(h.shortLived-1, 0)
 	case c.State == pool.Failed:
-		h.lost, h.rtt = now, cmp.Or(c.RTT(), h.rtt)
-		if overUDP(c.Kind) {
-			h.udp.failed(p)
-		}
-		if !c.Confirmed && c.AnswerTime() > shortDial {
-			h.rtt = c.AnswerTime() // its first pong may have needed as long
-		}
-		if c.Trusted() {
-			h.on(c.Uplink).lost = now
-		}
-		if !c.Validated && from != pool.Failed {
-			if h.shortLived++; c.Kind.Ordered() {
-				h.Avoid(now, c.Relay.Addr) // it has most likely frozen, and so would the next
-			}
-			h.countFreezes(now, p, 0)
-		}
+		h.failed(now, p, c)
 	case c.State == pool.Closed && c.Relay.Addr.IsValid():
-		if _, blocked := h.Record.Blocked(now, WayOf(&c.Dial)); blocked && c.Patient && !c.Answered {
-			return // an outage's look at a blocked trait says nothing of its relay
-		}
-		if from == pool.Dialing && !c.Judged && now > c.Dialled+shortDial {
-			h.stalled(now, p, c)
-		}
-		if !c.Kind.Ordered() && c.Answered && !c.Confirmed && from != pool.Failed && now > c.Dialled+shortDial {
-			h.shortLived++ // its handshake may have used up the allowance
-			h.countFreezes(now, p, 0)
-		}
-		if from == pool.Dialing {
-			h.Ended(c) // a CDN may take long to give up on a machine that is off
-		}
-		if !c.Answered && !c.Judged {
-			h.silent = c.Relay.Addr
-		}
-		if !c.Judged && (from == pool.Dialing || from == pool.Failed) || c.Unfit != "" || c.Answered && !c.Confirmed {
-			h.avoid(now, faulty(c).Place())
-		}
-		if c.Lean && from != pool.Dialing {
-			for kind := range h.yield {
-				h.yield[kind].bytes *= 0.9
-				h.yield[kind].weight *= 0.9
-			}
-			h.yield[c.Kind].bytes += float64(c.Carried())
-			h.yield[c.Kind].weight++
-		}
+		h.closed(now, p, c, from)
 	}
+}
+
+// cameUp takes a dial that has succeeded.
+func (h *History) cameUp(now Time, p *pool.Pool, c *pool.Carrier) {
+	h.contrast(now, p)
+	h.upOn(p, c)
+	if c.Kind.Ordered() {
+		took := now - c.Dialled
+		h.handshake = (cmp.Or(h.handshake, took) + took) / 2
+	}
+	if h.silent.IsValid() {
+		h.Avoid(now, h.silent) // the link may well have been up for the dial before
+	}
+	h.device = c.Route.Device
+	h.works(c)
+}
+
+// works forgets the dials that led up to a carrier which has come up or back.
+func (h *History) works(c *pool.Carrier) {
+	h.attempts, h.tries, h.everUp, h.dialAnswered = 0, nil, true, false
+	h.silent, h.fresh, h.unmirrored, h.down = netip.AddrPort{}, nil, 0, nil
+	delete(h.demerit, ways.Place{Addr: c.Relay.Addr})
+	delete(h.demerit, ways.PlaceOf(&c.Relay))
+	if overUDP(c.Kind) {
+		h.udp = udpLoss{}
+	}
+}
+
+// failed takes a carrier that has fallen silent.
+func (h *History) failed(now Time, p *pool.Pool, c *pool.Carrier) {
+	h.lost, h.rtt = now, cmp.Or(c.RTT(), h.rtt)
+	if overUDP(c.Kind) {
+		h.udp.failed(p)
+	}
+	if !c.Confirmed && c.AnswerTime() > shortDial {
+		h.rtt = c.AnswerTime() // its first pong may have needed as long
+	}
+	if c.Trusted() {
+		h.on(c.Uplink).lost = now
+	}
+	if c.Validated {
+		return
+	}
+	if c.Kind.Ordered() {
+		h.Avoid(now, c.Relay.Addr) // it has most likely frozen, and so would the next
+	}
+	h.shortLived++
+	h.countFreezes(now, p, 0)
+}
+
+// closed takes the end of a carrier, or of a dial to a relay.
+func (h *History) closed(now Time, p *pool.Pool, c *pool.Carrier, from pool.State) {
+	if _, blocked := h.Record.Blocked(now, WayOf(&c.Dial)); blocked && c.Patient && !c.Answered {
+		return // an outage's look at a blocked trait says nothing of its relay
+	}
+	wasDial, hadFailed := from == pool.Dialing, from == pool.Failed
+	hadTime, unaccepted := now > c.Dialled+shortDial, c.Answered && !c.Confirmed
+	if wasDial && hadTime && !c.Judged {
+		h.stalled(now, p, c)
+	}
+	if unaccepted && hadTime && !hadFailed && !c.Kind.Ordered() {
+		h.shortLived++ // its handshake may have used up the allowance
+		h.countFreezes(now, p, 0)
+	}
+	if wasDial {
+		h.Ended(c) // a CDN may take long to give up on a machine that is off
+	}
+	if !c.Answered && !c.Judged {
+		h.silent = c.Relay.Addr
+	}
+	unexplained := !c.Judged && (wasDial || hadFailed)
+	if unexplained || unaccepted || c.Unfit != "" {
+		h.avoid(now, faulty(c).Place())
+	}
+	if c.Lean && !wasDial {
+		h.countYield(c)
+	}
+}
+
+// countYield takes what a lean carrier brought, and lets the earlier ones count for less.
+func (h *History) countYield(c *pool.Carrier) {
+	for kind := range h.yield {
+		h.yield[kind].bytes *= 0.9
+		h.yield[kind].weight *= 0.9
+	}
+	h.yield[c.Kind].bytes += float64(c.Carried())
+	h.yield[c.Kind].weight++
 }
 
 // stalled takes a dial that is given up. If it was answered, and another carrier shows that
@@ -389,7 +424,8 @@ func (h *History) Judged(now Time, p *pool.Pool, c *pool.Carrier, outcome dial.O
 			h.demerit[place] = min(until, now+demeritLife) // any outage is over
 		}
 	case dial.Froze:
-		if h.pardonUsual(now, p, c); c.Disguise.Plain() {
+		h.pardonUsual(now, p, c)
+		if c.Disguise.Plain() {
 			h.Record.Strike(now, way, ways.Allowance, working(p, (*pool.Carrier).Trusted))
 		}
 		h.countFreezes(now, p, 1)
@@ -419,7 +455,8 @@ func (h *History) countFreezes(now Time, p *pool.Pool, certain int) {
 // strike counts a failure against a way's traits. A dial whose first packet holds its hello
 // may have been ignored for that.
 func (h *History) strike(now Time, way ways.Way, stage ways.Stage, working []ways.Way) {
-	if h.Record.Strike(now, way, stage, working); stage == ways.Answer && way.Kind.RoundTrips() == 1 {
+	h.Record.Strike(now, way, stage, working)
+	if stage == ways.Answer && way.Kind.RoundTrips() == 1 {
 		h.Record.Strike(now, way, ways.Handshake, working)
 	}
 }
@@ -445,7 +482,8 @@ func (h *History) NewNetwork() {
 
 // NewRelays says that the list of relays has changed, to the same effect, and which addresses it has gained.
 func (h *History) NewRelays(added []netip.AddrPort) {
-	if h.attempts, h.tries, h.fruitless = 0, nil, 0; len(added) > 0 {
+	h.attempts, h.tries, h.fruitless = 0, nil, 0
+	if len(added) > 0 {
 		h.fresh = added
 	}
 }

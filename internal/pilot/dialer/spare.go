@@ -45,10 +45,13 @@ func (s *Situation) census() (n census) {
 		// Where UDP works, a tls carrier is too slow at heavy loss to count as a spare.
 		// Where carriers have been failing and returning, one is given its retrial.
 		alive := c.State != pool.Failed && !c.Stalled(s.Now) || !c.Kind.Ordered() && c.Trusted() && s.Now < s.History.returned+congestedWait
-		if n.kept++; alive && c.Kind.Ordered() != n.unordered {
-			if n.hopeful++; c.Trusted() {
-				n.trusted++
-			}
+		n.kept++
+		if !alive || c.Kind.Ordered() == n.unordered {
+			continue
+		}
+		n.hopeful++
+		if c.Trusted() {
+			n.trusted++
 		}
 	}
 	return n
@@ -167,7 +170,8 @@ func (s *Situation) spent(c *pool.Carrier) bool {
 func (s *Situation) leastValuable(eligible func(*pool.Carrier) bool) (worst *pool.Carrier) {
 	value := func(c *pool.Carrier) (v int) {
 		for _, good := range []bool{c.Alive() || c.State == pool.Dialing && c.Answered, c.Unasked(), c.Probing(), !c.Judged && c.Unfit == "", c.Trusted(), c.Sentinel()} {
-			if v *= 2; good {
+			v *= 2
+			if good {
 				v++
 			}
 		}
