@@ -56,3 +56,17 @@ In the last row the repeats take the place of the flow that probes, and a blacko
 The aim of 10 s is still missed. About half of these runs meet the block in a client's first minute, when the limit leaves it one quick dial. No order of dials helps those.
 
 A client with one tls carrier also tried quic again while its second was still shaking hands. At 30% loss that handshake often stalls, and the quic dial then took the minute's last place. Another tls dial now comes first.
+
+## TCP first after a joint silence, on every network
+
+Where flows freeze, a client now [turns to TCP](bugs/dials-after-udp-is-lost.md) when its carriers over UDP fall silent together. We tried that everywhere, in the commit "Turn to TCP after any joint silence of UDP", and then only where under 12% of pings are lost.
+The aim was a median stall under 17 s with no slower end of blackouts. These are seconds, with 100 seeds each.
+
+| Network | TCP comes early | `udp-blocked`: median | `blackout`: recovery p90 | `blocked-8`: mean stall | `blocked-early`: p90 |
+|---|---|---|---|---|---|
+| `lossy` | Only where flows freeze (kept) | 34.7 | 2.5 | 14 | 2.3 |
+| | Everywhere | 12.3 | 3.8 | 23 | 8.3 |
+| drawn | Only where flows freeze (kept) | 11.2 | 3.4 | 14 | 16 |
+| | Also with little loss | 4.4 | 4.1 | 16 | 29 |
+
+Both meet the first aim and miss the second, though the blackouts' ranges overlap. Both also make a block of the relays last longer, so neither was kept.

@@ -26,6 +26,7 @@ The first runs gave every user a fetch at the very start, which by itself adds a
 - A client with no UDP was told nothing of a relay that only quic had tried, and half of the users are such. It now prefers a relay that works by any kind, and still tests it.
   With the next change, that took the second row from 0.29 to 0.04.
 - Where flows freeze, it tries UDP again only once two carriers are trusted. It used to do so beside two that had both just frozen, with the dial that it needed most.
+  A new fleet has not found a freeze by then, so the same holds while the fleet vouches for a relay that is free. After the table above, that took its second row to 0.03 and 0.003, and left no failed fetch.
 - A tls carrier was blamed only after a minute of silence, so the fleet went on vouching for a burned relay over TCP. It is now blamed after 5.4 s if the fleet has found its address blocked by any kind, and clients avoid such an address.
 
 ## What was tried and not kept
@@ -45,7 +46,14 @@ The last is the commit "Have a newcomer dial tls first". Half of the users have 
 But that of users with UDP rose from 0.02 to 0.22, and their p99 from 0.58 to 1.10 s. They also start with fewer dials in hand and fewer carriers over UDP, which is where the failures came from.
 It would be worth another try on a network that is known to have no UDP.
 
+## With real packets
+
+`lab bench 'people; 40s: set block-udp=true' --users 6 --for 110s` blocks UDP at the moment of the first burn. The four users who had UDP used to fail 31% of their fetches. In one run after the changes they failed none.
+Two were back 1.7 and 4.7 s after the block. The other two spent the one dial of their first minute on the relay that had just been burned, and waited 21 s.
+
+A user behind a TCP proxy failed 97% of fetches in that run, and 91% in one before the changes. Its carriers were neither frozen nor burned, so that has another cause.
+
 ## What is left
 
 The start. A newcomer with no UDP dials tls at 1.3 s, half of those carriers freeze, and the next dial is at 2.5 s. A lost SYN adds a second. With dials a second apart, only knowledge from before the first dial would shorten that.
-A link could carry it, but not in this bench, whose links are older than anything that its fleet knows.
+A link could carry it, but not in this bench, whose links are older than anything that its fleet knows. That is not built.
