@@ -49,7 +49,7 @@ It would be worth another try on a network that is known to have no UDP.
 ## With real packets
 
 `lab bench 'people; 40s: set block-udp=true' --users 6 --for 110s` blocks UDP at the moment of the first burn. The four users who had UDP used to fail 31% of their fetches. In one run after the changes they failed none.
-Two were back 1.7 and 4.7 s after the block. The other two spent the one dial of their first minute on the relay that had just been burned, and waited 21 s.
+Two were back 2.2 and 4.8 s after the block. The other two spent the one dial of their first minute on the relay that had just been burned, and waited 23 s.
 
 A user behind a TCP proxy failed 97% of fetches in that run, and 91% in one before the changes. Its carriers were neither frozen nor burned, so that has another cause.
 
