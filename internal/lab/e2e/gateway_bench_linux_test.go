@@ -49,6 +49,7 @@ func BenchmarkGateway(b *testing.B) {
 	b.Logf("a lone client: %+v", lone.Stats.Result().Waits)
 
 	// The devices ask for about 35 Mbit/s. On a busy machine the link gives far less than its rate.
+	lone.Stats = new(load.Stats)
 	lone.Run(b.Context(), load.Mix{Downloads: 1}, 20*time.Second, 1)
 	b.Logf("its download: %+v", lone.Stats.Result().Download)
 }
