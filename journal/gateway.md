@@ -82,3 +82,25 @@ So the exit counts the asking user's streams twice, which only ever refuses soon
 With 3,561 streams of four devices, every one answered after an outage of 30 s and after its exit's upgrade. When the exit was killed, all were reset within 3 s.
 
 A removed device's downloads take 2 s to give up, since its acknowledgements no longer pass. Devices that were removed together were stopped in turn, and are now stopped at once.
+
+## 200 devices, and video segments of 14 s
+
+`BenchmarkGateway` had segments of up to 14 s, and the first guess was an exit short of CPU. That was wrong: the exit used 0.2 to 0.3 of a core.
+A trace of the exit's controller showed its rate at 3 to 15 Mbit/s on a link of 200, for most of a minute, while the devices asked for 35. Up to 1,100 streams waited in line.
+The delays that it read were scattered by 3 to 10 ms, and it took any of over 2 to 8 ms for a queue. So it seldom had the three calm rounds after which it speeds up. In one run it found the link's rate after 50 s.
+
+That scatter comes from the machine, which lost up to two fifths of its time to other tenants, and ran everything on three cores. The devices also shared the middlebox's process, and now have their own. That alone did not cure it.
+The model did not reproduce the collapse. With pauses of either end a download kept over 90 Mbit/s, and with relays that hold packets for 3 to 10 ms, segments took under 0.8 s.
+A jitter of 30 ms did give segments of 5 and 10 s. So why real scatter does more harm is not known, and the controller is unchanged.
+
+| Build | Time lost in the devices' run | Fetch p99, ms | A lone client's | Page p50, ms | Slowest segment, s |
+|---|---|---|---|---|---|
+| Before these changes, beside other tests | not recorded | 13,634 | 280 | 1,435 | 26 |
+| The same, alone | about 30% | 8% failed | not recorded | failed | failed |
+| New first windows, and devices apart; beside other tests | 0 to 8% | 1,877 | 265 | 1,872 | 33 |
+| With turns by user too | 10 to 38% | 529 | 271 | 1,171 | 15 |
+| All changes | 12 to 39% | 979 | 251 | 929 | 8.6 |
+| All changes | 25 to 34% | 314 | 381 | 664 | 3.8 |
+| All changes | 7 to 24% | 322 | 252 | 571 | 1.8 |
+
+The machine's load changed between the runs, so the rows do not show what each change gains. The goal of 1.2 times a lone client's p99 was met only where the lone client was itself slow.
