@@ -42,9 +42,33 @@ A delegated key could not make their links, since their tokens have the root's s
 |---|---|
 | Through the relay's port 443 | A browser sends no name to an IP address, and a relay that hides from scans refuses that |
 | A port of its own, with the relay's kind of made-up chain | A full scan would list the relay's machine again |
-| **A port of its own, with the certificate of `openssl req -x509`** | One more open port. Browsers warn until there is a name |
+| A random port, with the certificate of `openssl req -x509` | It was built first, and it marked the machine: see below |
+| **Port 8443, as a Caddy server with its own authority** | One more open port. Browsers warn until there is a name |
 
 A server with two addresses serves them at the exits', which outlasts a block of the relay's.
+
+### What a scan saw
+
+The first version undid [hiding from scans](hiding-from-scans.md). One visit with no name found, on a port from 30010 to 32709, Go's TLS stack with HTTP/3, an empty 200 with no `Server` header,
+and OpenSSL's default names on a P-256 certificate that lacked the authority key identifier which OpenSSL adds. Ports 80 and 443 of the same address claimed to be Caddy.
+
+| Option | Against |
+|---|---|
+| Refuse a hello with no name, as the relay does | No browser could open a default address |
+| Plain HTTP on the relay's port 80 | No new port, but anybody on the path reads the link on the page |
+| Pose as Traefik, whose default certificate is the same for every name | Two rival servers on one machine are a rare pair |
+| Pose as a Caddy site for the IP address alone | That Caddy redirects port 80 to port 8443, and the relay does not |
+| **Pose as Caddy with `:8443 { tls internal { on_demand } }`** | The site must issue a certificate for any name, and must announce Go's default HTTP/2 limits, so it holds 256 connections and not 2,048 |
+
+The same probes were then sent to the service and to Caddy 2.11.2: the chains with and without a name, five HTTP requests, eight odd hellos, and HTTP/2's settings.
+Two hellos told them apart: one with only P-384, and one that offers only `acme-tls/1`. Both also told a hidden *relay* from Caddy, since the alert depends on them, so both sites now negotiate as Caddy does.
+The settings differ by one entry, `NO_RFC7540_PRIORITIES`, which we take to come from the version of the HTTP/2 library. The port has no QUIC, whose parameters would differ.
+
+What is left:
+
+- Caddy makes a new key with each certificate, every 8 hours. Links pin ours, and clients of the fourth release need the pin, so two visits tell them apart.
+- How many real servers have this configuration was not measured. It must be far fewer than those that only refuse a hello.
+- The exits' ports are silent to strangers, where closed ones refuse. On a server with no firewall, a scan of all ports finds that pattern, as it did before there were pages.
 
 ## The look-up
 
@@ -65,4 +89,19 @@ The wait is the pilot's: a cut-off client asked its mirror 74 s after the time b
 
 The first of these tests counted seven flows in a minute. One was the operator's own check of the address, which came from the first client's loopback address.
 
-Not run: a real CDN, Let's Encrypt, real systemd, a real phone or Windows, and a service with many accounts.
+With `setup` on servers in namespaces, two clients were back 31 s after the only relay was replaced, and neither opened more than five flows in a minute.
+With 200,000 accounts, two pages took 34 and 64 ms, `user show` took 0.2 s, and the service held 265 MB.
+
+Not run: a real CDN, Let's Encrypt, real systemd, and a real phone or Windows.
+
+## A second reading of the changed tests
+
+| Change | Judgement |
+|---|---|
+| Tests of the API take a link from `links`, and not from `subscription_url` | As strict. The field has the same value that the other had, and the address has tests of its own. |
+| The restore test's mirrors are on loopback | As strict, since no assertion concerns where they are. |
+| The stand-in for systemd reads credentials and the environment from the unit | Stricter, since a wrong line in a unit now fails. |
+| The bounds on a row's size went from 400 and 1,000 bytes to 330 and 870 | Stricter. |
+| An exit's control port is sought only below 30010 | As strict. It has since been undone, because the pages' port has four digits. |
+| The test of a replaced relay runs `pages set` with `--offline` | Sound. The seventh flow was the operator's, and the bound of six stands for every client. A capture with each client at an address of its own agreed. |
+| The test of a lost server drops packets, and no longer removes the route | Sound. A lost server is silent, and a client with no route rightly makes no dial. The limit of two minutes stands. |

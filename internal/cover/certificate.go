@@ -23,8 +23,8 @@ func openCertificates(config Config) (certificates, error) {
 		return nil, nil
 	case config.ACME:
 		return openACME(config)
-	case config.Certificate != nil:
-		return newReloader(config.Log, func() (tls.Certificate, error) { return *config.Certificate, nil })
+	case config.LocalAuthority:
+		return newLocalAuthority(config), nil
 	case config.CertFile != "":
 		return newReloader(config.Log, func() (tls.Certificate, error) {
 			cert, err := textfile.LoadKeyPair(config.CertFile, config.KeyFile)

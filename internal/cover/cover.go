@@ -33,8 +33,9 @@ type Config struct {
 
 	// CertFile and KeyFile are PEM files, which are read again when they change.
 	CertFile, KeyFile string
-	// Certificate, if not nil, is shown in place of a made-up one.
-	Certificate *tls.Certificate
+	// LocalAuthority is for a site that must answer to its IP address, and so to every scan. In place of a
+	// made-up chain it shows those of Caddy's own authority, and it greets visitors as that server does.
+	LocalAuthority bool
 
 	// ACME gets and renews a certificate for Name by the TLS-ALPN challenge,
 	// and accepts the authority's terms. It needs StateDir.

@@ -25,6 +25,25 @@ func (s *Site) certificate(hello *tls.ClientHelloInfo) (*tls.Certificate, error)
 // Hidden reports whether the site answers only to its own names.
 func (s *Site) Hidden() bool { return s.otherNames != nil && s.certificates != nil }
 
+func (s *Site) hasLocalAuthority() bool {
+	_, has := s.certificates.(*localAuthority)
+	return has
+}
+
+// posesAsCaddy reports whether the site takes names as that server would, and so can give its name.
+func (s *Site) posesAsCaddy() bool { return s.Hidden() || s.hasLocalAuthority() }
+
+// negotiateAsCaddy takes just the protocols, curves and ciphers that Caddy does. Some are judged before a hello's name is.
+func negotiateAsCaddy(config *tls.Config) {
+	config.NextProtos = append(config.NextProtos, "acme-tls/1")
+	config.CurvePreferences = []tls.CurveID{tls.X25519MLKEM768, tls.X25519, tls.CurveP256}
+	config.CipherSuites = []uint16{
+		tls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256, tls.TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256,
+		tls.TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384, tls.TLS_ECDHE_RSA_WITH_AES_256_GCM_SHA384,
+		tls.TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256, tls.TLS_ECDHE_RSA_WITH_CHACHA20_POLY1305_SHA256,
+	}
+}
+
 func (s *Site) serves(name string) bool {
 	if name == "" {
 		return net.ParseIP(s.name) != nil // a hello cannot name an address

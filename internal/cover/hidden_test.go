@@ -46,6 +46,18 @@ func TestAHiddenSiteShowsNoCertificateToAScan(t *testing.T) {
 	}
 }
 
+func TestAHiddenSiteRefusesAnOddHelloWithCaddysAlert(t *testing.T) {
+	_, tcp, _ := serveHidden(t, "own.test")
+	for alert, hello := range map[string]*tls.Config{
+		"handshake failure": {CurvePreferences: []tls.CurveID{tls.CurveP384}},
+		"internal error":    {NextProtos: []string{"acme-tls/1"}},
+	} {
+		if _, err := tls.Dial("tcp", tcp, hello); err == nil || !strings.Contains(err.Error(), alert) {
+			t.Errorf("in place of %q: %v", alert, err)
+		}
+	}
+}
+
 func TestAHiddenSiteRedirectsPlainHTTP(t *testing.T) {
 	server, _, _ := serveHidden(t, "own.test")
 	plain := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))

@@ -18,6 +18,8 @@ import (
 const (
 	// maxVisitors is for each of TCP and QUIC.
 	maxVisitors = 2048
+	// maxUnlimitedVisitors is for a site that leaves HTTP's limits as Caddy has them, so that each can take 2 MB.
+	maxUnlimitedVisitors = 256
 	// maxRequests is for all connections together. Each still offers the usual
 	// number of streams, since an unusual one would mark the server.
 	maxRequests = 1024
@@ -49,9 +51,9 @@ type visitors struct {
 	handshakes *share.Quota[netip.Prefix]
 }
 
-func newVisitors(registry *share.Registry) *visitors {
+func newVisitors(registry *share.Registry, mostOverTCP int) *visitors {
 	v := &visitors{
-		tcp:        share.NewTable[netip.Prefix, net.Conn]("site_tcp_connections", maxVisitors),
+		tcp:        share.NewTable[netip.Prefix, net.Conn]("site_tcp_connections", mostOverTCP),
 		quic:       share.NewTable[netip.Prefix, *visitor]("site_quic_connections", maxVisitors),
 		requests:   share.NewTable[netip.Prefix, *request]("site_requests", maxRequests),
 		handshakes: share.NewQuota[netip.Prefix]("site_quic_handshakes", maxHandshakes),

@@ -22,7 +22,7 @@ import (
 
 const (
 	// serverName is that of the common server which has the same TLS, HTTP and QUIC stacks.
-	// Only a hidden site gives it, since that server would not answer to every name.
+	// Only a site that takes names as that server would gives it.
 	serverName = "Caddy"
 
 	// headerTimeout covers a TLS handshake, or a request's headers.
@@ -58,19 +58,25 @@ type tcpVisitorKey struct{}
 
 // Serve serves the site in the background. The server owns the site, the
 // listener, and the transport with its socket, and closes them if it cannot
-// start. The transport must be nil exactly when the site is behind a proxy. The
-// interceptor may be nil.
+// start. The transport must be nil exactly when the site is behind a proxy or has
+// a local authority. The interceptor may be nil.
 func (s *Site) Serve(tcp net.Listener, udp *quicgo.Transport, intercept Interceptor) (*Server, error) {
-	visitors := newVisitors(s.shares)
+	mostOverTCP := maxVisitors
+	if s.hasLocalAuthority() {
+		mostOverTCP = maxUnlimitedVisitors
+	}
+	visitors := newVisitors(s.shares, mostOverTCP)
 	server := &Server{site: s, tcp: tcp, transport: udp, visitors: visitors, overTCP: &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if v, ok := r.Context().Value(tcpVisitorKey{}).(*visitor); ok {
 				defer visitors.request(v)()
 			}
 			if udp != nil {
-				w.Header().Set("Alt-Svc", altSvc(r))
+				w.Header().Set("Alt-Svc", altSvc(r.Host))
+			} else if s.hasLocalAuthority() {
+				w.Header().Set("Alt-Svc", altSvc(tcp.Addr().String())) // as Caddy does in a container that has only its TCP port
 			}
-			if s.Hidden() {
+			if s.posesAsCaddy() {
 				w.Header().Set("Server", serverName)
 			}
 			if intercept == nil || !intercept(w, r) {
@@ -99,7 +105,10 @@ func (s *Site) Serve(tcp net.Listener, udp *quicgo.Transport, intercept Intercep
 		ConnContext:       server.overTCP.ConnContext,
 		ConnState:         server.overTCP.ConnState,
 	}
-	if udp == nil {
+	if s.hasLocalAuthority() {
+		server.overTCP.MaxHeaderBytes, server.overTCP.HTTP2 = 0, nil // every visitor is told these limits
+	}
+	if s.certificates == nil {
 		server.serving.Go(func() { _ = server.overTCP.Serve(tcp) })
 	} else if err := server.serveTLS(); err != nil {
 		server.Close()
@@ -113,7 +122,26 @@ func (s *Server) serveTLS() error {
 		GetCertificate: s.site.certificate,
 		NextProtos:     []string{"h2", "http/1.1"},
 	}
+	if s.site.posesAsCaddy() {
+		negotiateAsCaddy(tlsConfig)
+	}
 	s.overTCP.TLSConfig = tlsConfig.Clone()
+	if s.transport != nil {
+		if err := s.serveHTTP3(tlsConfig); err != nil {
+			return err
+		}
+	}
+	if acme, ok := s.site.certificates.(*acmeCertificates); ok {
+		if err := acme.start(s.tcp.Addr(), s.overTCP.TLSConfig); err != nil {
+			return err
+		}
+	}
+	// It rides out passing errors, and returns when it is closed.
+	s.serving.Go(func() { _ = s.overTCP.ServeTLS(s.tcp, "", "") })
+	return nil
+}
+
+func (s *Server) serveHTTP3(tlsConfig *tls.Config) error {
 	// It has no IdleTimeout, whose timer would keep each closed connection in
 	// memory until it fired. QUIC's own ends a silent one after 30 s.
 	s.overUDP = &http3.Server{
@@ -136,13 +164,6 @@ func (s *Server) serveTLS() error {
 	if err != nil {
 		return err
 	}
-	if acme, ok := s.site.certificates.(*acmeCertificates); ok {
-		if err := acme.start(s.tcp.Addr(), s.overTCP.TLSConfig); err != nil {
-			return err
-		}
-	}
-	// Both ride out passing errors, and return when they are closed.
-	s.serving.Go(func() { _ = s.overTCP.ServeTLS(s.tcp, "", "") })
 	for range acceptors {
 		s.serving.Go(func() {
 			for {
@@ -194,10 +215,10 @@ func (s *Server) serveQUIC(c *quicgo.Conn) {
 	}
 }
 
-// altSvc offers HTTP/3 on the port that the visitor used, which behind a NAT
-// is not the one that the server listens on.
-func altSvc(r *http.Request) string {
-	_, text, _ := net.SplitHostPort(r.Host)
+// altSvc offers HTTP/3 on the port of host. Behind a NAT, the one that the
+// visitor used is not the one that the server listens on.
+func altSvc(host string) string {
+	_, text, _ := net.SplitHostPort(host)
 	port, _ := strconv.ParseUint(text, 10, 16)
 	return fmt.Sprintf(`h3=":%d"; ma=2592000`, cmp.Or(port, 443))
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
-	"math/rand/v2"
 	"net"
 	"net/netip"
 	"net/url"
@@ -66,6 +65,7 @@ type Accounts struct {
 	Host   fleet.Mirror // where the public finds its pages
 	Listen netip.AddrPort
 	acme   string // the name to get a certificate for
+	pinned string // the name at which links expect the service's own key
 }
 
 // PlanAccounts returns how to serve pages at host, which may be a CDN's. If that is zero, it chooses a port of the server.
@@ -85,7 +85,7 @@ func (s *Server) PlanAccounts(a *authority.Authority, host fleet.Mirror, alone b
 	if host.URL == "" {
 		plan.Host = fleet.Mirror{URL: "https://" + hostOf(plan.Listen) + "/", Addr: plan.Listen}
 	}
-	if s.facts.has("port", strconv.Itoa(int(port))) || slices.ContainsFunc(a.InService(), func(n *authority.Node) bool { return holds(n, plan.Listen) }) {
+	if s.isTaken(a, plan.Listen) {
 		return plan, fmt.Errorf("port %d of the server is taken, so give --pages-url another, such as :%d, or use a second server with --accounts-only", port, secondHTTPSPort)
 	}
 	u, _ := url.Parse(plan.Host.URL) // it has been validated
@@ -94,6 +94,9 @@ func (s *Server) PlanAccounts(a *authority.Authority, host fleet.Mirror, alone b
 		plan.acme = u.Hostname()
 	} else if isDirect {
 		plan.Host.Pin = a.PagesSeed().Pin()
+		if isName {
+			plan.pinned = u.Hostname()
+		}
 	}
 	if own == s.Addr && s.behindNAT() {
 		plan.Listen = netip.AddrPortFrom(netip.PrefixFrom(own, 0).Masked().Addr(), port)
@@ -118,14 +121,18 @@ func holds(n *authority.Node, at netip.AddrPort) bool {
 	return n.Addr.Addr() == at.Addr() && n.Addr.Port() <= at.Port() && at.Port() <= last
 }
 
-// pagesPort is random, as the exits' are, and from the range above theirs.
+func (s *Server) isTaken(a *authority.Authority, at netip.AddrPort) bool {
+	return s.facts.has("port", strconv.Itoa(int(at.Port()))) || slices.ContainsFunc(a.InService(), func(n *authority.Node) bool { return holds(n, at) })
+}
+
+// pagesPort is the one on which most web servers have a second site, since a range of our own would mark the machine.
+// A CDN that is added later then keeps the port, and so the earlier addresses.
 func (s *Server) pagesPort(a *authority.Authority) uint16 {
-	for {
-		at := netip.AddrPortFrom(s.ExitAddr, uint16(30_010+rand.IntN(2_700)))
-		if !s.facts.has("port", strconv.Itoa(int(at.Port()))) && !slices.ContainsFunc(a.InService(), func(n *authority.Node) bool { return holds(n, at) }) {
-			return at.Port()
-		}
+	port := uint16(secondHTTPSPort)
+	for s.isTaken(a, netip.AddrPortFrom(s.ExitAddr, port)) {
+		port++
 	}
+	return port
 }
 
 // APIAddr returns where the service takes the calls of bots.
@@ -151,6 +158,8 @@ func (s *Server) WriteAccounts(network string, plan Accounts) error {
 	flags := "--pages-listen " + plan.Listen.String()
 	if plan.acme != "" {
 		flags += " --pages-acme " + plan.acme
+	} else if plan.pinned != "" {
+		flags += " --pages-name " + plan.pinned
 	}
 	if s.HasAccounts() {
 		_, err := s.run(fmt.Sprintf(`sed -i 's|^PAGES_FLAGS=.*|PAGES_FLAGS="%s"|' %s`, flags, accountsFlags))

@@ -1,10 +1,14 @@
 package setup_test
 
 import (
+	"errors"
 	"net"
+	"net/netip"
 	"os/exec"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"larchway.example/larchway/internal/base/testkit"
 )
@@ -41,5 +45,46 @@ func TestARelayServesBesideAnotherProgramOnTheRedirectsPort(t *testing.T) {
 	w.connect(link)
 	if from := w.fetch(); from != first {
 		t.Errorf("the site saw %s", from)
+	}
+}
+
+func TestAScanFindsThePagesToBeAnOrdinaryServersSecondSite(t *testing.T) {
+	w := newWorld(t)
+	w.addServer(1, false)
+	_, said := w.setUp("ada@" + first)
+	address := addressIn(said)
+	if !strings.HasPrefix(address, "https://"+first+":8443/") {
+		t.Fatalf("the address %s is not on the usual port", address)
+	}
+	_, seen := w.must("curl", "-ksv", "--noproxy", "*", "https://"+first+":8443/")
+	if !strings.Contains(seen, "Caddy Local Authority") || !strings.Contains(strings.ToLower(seen), "server: caddy") {
+		t.Error("it is not the server that the relay's port shows")
+	}
+
+	w.setUp("--pages-url my.example:8443 --pages-ip " + first + " ada@" + first)
+	if page, _ := w.must("curl", "-ksS", "--noproxy", "*", address); !strings.Contains(page, "larchway://") {
+		t.Error("giving the pages a name has ended the earlier addresses")
+	}
+}
+
+func TestAFullScanCannotTellTheExitsPortsFromClosedOnes(t *testing.T) {
+	testkit.KnownIssue(t, `^an exit's port is silent, and its neighbour refuses$`, "a socket's filter can drop a stranger's packet, but cannot refuse it")
+	w := newWorld(t)
+	w.addServer(1, false)
+	w.setUp("ada@" + first)
+	control := netip.MustParseAddrPort(w.controlPort(first))
+	isRefused := func(port uint16) bool {
+		stranger := net.Dialer{Timeout: time.Second, LocalAddr: &net.TCPAddr{IP: net.ParseIP("11.22.1.1")}}
+		return errors.Is(w.desk.Do(func() error {
+			conn, err := stranger.Dial("tcp", netip.AddrPortFrom(control.Addr(), port).String())
+			if err == nil {
+				conn.Close()
+				t.Errorf("port %d is open", port)
+			}
+			return err
+		}), syscall.ECONNREFUSED)
+	}
+	if isRefused(control.Port()) != isRefused(control.Port()+1) {
+		t.Error("an exit's port is silent, and its neighbour refuses")
 	}
 }

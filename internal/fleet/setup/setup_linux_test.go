@@ -377,7 +377,7 @@ func (w *world) callsThird() bool {
 }
 
 func (w *world) controlPort(server string) (control string) {
-	listening := w.onServer(server, "ss -Hltn sport lt :30010") // the pages' port is above the exits'
+	listening := w.onServer(server, "ss -Hltn")
 	for _, found := range regexp.MustCompile(server+`:(\d{5})`).FindAllString(listening, -1) {
 		control = max(control, found)
 	}

@@ -1,13 +1,8 @@
 package pages
 
 import (
-	"crypto/tls"
-	"crypto/x509"
-	"crypto/x509/pkix"
 	"errors"
-	"math/big"
 	"net"
-	"time"
 
 	quicgo "github.com/apernet/quic-go"
 
@@ -15,16 +10,10 @@ import (
 )
 
 // Listen serves the addresses to the public, and a cover site to everyone else. Of config, it sets the Seed.
-// If that names no source of certificates, the site has a self-signed one.
+// If that names no source of certificates, the site issues its own.
 func (s *Server) Listen(addr string, config cover.Config) (*cover.Server, error) {
 	config.Seed = s.Service.Registrar().PagesSeed()
-	if !config.ACME && !config.BehindProxy && config.CertFile == "" {
-		cert, err := selfSigned(config, time.Now())
-		if err != nil {
-			return nil, err
-		}
-		config.Certificate = cert
-	}
+	config.LocalAuthority = !config.ACME && !config.BehindProxy && config.CertFile == ""
 	site, err := cover.Open(config)
 	if err != nil {
 		return nil, err
@@ -34,7 +23,7 @@ func (s *Server) Listen(addr string, config cover.Config) (*cover.Server, error)
 		site.Close()
 		return nil, err
 	}
-	if config.BehindProxy {
+	if config.BehindProxy || config.LocalAuthority {
 		return site.Serve(tcp, nil, s.Intercept)
 	}
 	udp, err := net.ListenPacket("udp", tcp.Addr().String())
@@ -43,22 +32,4 @@ func (s *Server) Listen(addr string, config cover.Config) (*cover.Server, error)
 		return nil, errors.Join(err, tcp.Close())
 	}
 	return site.Serve(tcp, &quicgo.Transport{Conn: udp}, s.Intercept)
-}
-
-// selfSigned returns a certificate with the names that "openssl req -x509" proposes. The site must answer a visitor
-// who names no host, so every scan sees it, and a relay's made-up chain would mark the machine. It is the same all year.
-func selfSigned(config cover.Config, now time.Time) (*tls.Certificate, error) {
-	const year, life = 365 * 24 * time.Hour, 10
-	stream := config.Seed.Stream("self-signed")
-	from := now.Truncate(year).Add(-time.Duration(stream.Uint64() % uint64(year)))
-	serial := make([]byte, 20)
-	_, _ = stream.Read(serial) // it never fails
-	serial[0] &= 0x7f
-	fields := &x509.Certificate{
-		Subject:      pkix.Name{Country: []string{"AU"}, Province: []string{"Some-State"}, Organization: []string{"Internet Widgits Pty Ltd"}},
-		SerialNumber: new(big.Int).SetBytes(serial), NotBefore: from, NotAfter: from.Add(life * year), BasicConstraintsValid: true, IsCA: true,
-	}
-	key := config.Seed.Key()
-	der, err := x509.CreateCertificate(nil, fields, fields, key.Public(), key)
-	return &tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}, err
 }
