@@ -3,6 +3,7 @@ package fleet
 import (
 	"errors"
 	"math/rand/v2"
+	"net/url"
 	"strings"
 	"testing"
 )
@@ -25,6 +26,7 @@ func TestAnAddressIsReadAsPeoplePasteIt(t *testing.T) {
 			"with marks":          "\ufeff\u200f" + text[:cut] + "\u00ad\u200b" + text[cut:] + "\u202c",
 			"wrapped in a reply":  "> " + text[:cut] + "\n> " + text[cut:] + "\n> Thanks",
 			"hyphenated":          text[:cut] + "-\n" + text[cut:],
+			"behind a redirect":   "https://mail.example/url?q=" + url.QueryEscape(text) + "&sa=D",
 			"with a capital":      "Https://" + bare,
 			"with a loud ticket":  base + strings.ToUpper(want.Ticket.String()),
 			"as PowerShell saves": "\xff\xfe" + strings.Join(strings.Split(text+"\r\n", ""), "\x00") + "\x00",
@@ -55,7 +57,7 @@ func TestADamagedAddressIsRefusedAndNotRepeated(t *testing.T) {
 			t.Errorf("%s: %v", text, err)
 		}
 	}
-	if _, err := ParsePasted("https://example.org/about"); err == nil || errors.Is(err, ErrInviteDamaged) {
+	if _, err := ParsePasted("https://example.org/about"); err == nil || errors.Is(err, ErrInviteDamaged) || !strings.Contains(err.Error(), "short address") {
 		t.Errorf("another page: %v", err)
 	}
 }

@@ -14,6 +14,8 @@ var (
 	placePattern = regexp.MustCompile(`(?i)^(\[[0-9a-f:.]+\]|[a-z0-9.-]+)(:[0-9]+)?/`)
 	// nearTicketPattern is a word that was most likely an address before it was mistyped or cut short.
 	nearTicketPattern = regexp.MustCompile(`(?i)https?://\S+/[a-z0-9]{24}`)
+	// redirected undoes what mail programs and social networks do to an address that they put in a link of their own.
+	redirected = strings.NewReplacer("%3A", ":", "%3a", ":", "%2F", "/", "%2f", "/", "%5B", "[", "%5b", "[", "%5D", "]", "%5d", "]")
 )
 
 // Pasted is an invite in either of its forms. Just one of the fields is set.
@@ -42,6 +44,9 @@ func ParsePasted(text string) (Pasted, error) {
 	if nearTicketPattern.MatchString(text) {
 		return Pasted{}, fmt.Errorf("%w: the address is mistyped or cut short; copy all of it again", ErrInviteDamaged)
 	}
+	if webPattern.MatchString(text) {
+		return Pasted{}, fmt.Errorf("%w, or be an account's whole short address, which ends in %d letters and digits", err, ticketChars)
+	}
 	return Pasted{}, err
 }
 
@@ -53,7 +58,7 @@ func hasLink(text string) bool {
 
 // findAddress returns the first short address in text, or nil.
 func findAddress(text string) *Address {
-	words := strings.Fields(strings.Map(dropQuoting, text))
+	words := strings.Fields(strings.Map(dropQuoting, redirected.Replace(text)))
 	// The last candidate is for an address that has been wrapped.
 	for _, candidate := range append(words, strings.Join(words, "")) {
 		for _, at := range webPattern.FindAllStringIndex(candidate, -1) {
