@@ -69,12 +69,15 @@ type shownUser struct {
 }
 
 func (u shownUser) print(out io.Writer) error {
+	const secondsADay = 24 * 60 * 60
 	used, expires, limit := humanize.Bytes(*u.UsedTraffic), "never", ""
 	if u.DataLimit != nil {
 		used += " of " + humanize.Bytes(*u.DataLimit)
 	}
 	if u.Expire != nil {
 		expires = momentText(time.Unix(int64(*u.Expire), 0))
+	} else if u.HoldSeconds != nil {
+		expires = humanize.FtoaWithDigits(float64(*u.HoldSeconds)/secondsADay, 2) + " days after its first use"
 	}
 	if u.Devices != nil {
 		limit = fmt.Sprint(" of ", *u.Devices)

@@ -64,3 +64,12 @@ func TestAnOperatorSeesWhyAUserCannotConnect(t *testing.T) {
 		t.Errorf("with an exit down: %+v", c)
 	}
 }
+
+func TestAnAccountOnHoldIsNotShownAsEndless(t *testing.T) {
+	r := newRig(t)
+	r.serve(r.bed.Net)
+	r.ok("POST /api/user", shop.Fields{"username": "ada", "status": "on_hold", "on_hold_expire_duration": 45 * 24 * 3600})
+	if shown := r.operate("user show --name ada"); !strings.Contains(shown, "45 days after its first use") {
+		t.Error(shown)
+	}
+}
