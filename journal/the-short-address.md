@@ -104,4 +104,6 @@ Not run: a real CDN, Let's Encrypt, real systemd, and a real phone or Windows.
 | The bounds on a row's size went from 400 and 1,000 bytes to 330 and 870 | Stricter. |
 | An exit's control port is sought only below 30010 | As strict. It has since been undone, because the pages' port has four digits. |
 | The test of a replaced relay runs `pages set` with `--offline` | Sound. The seventh flow was the operator's, and the bound of six stands for every client. A capture with each client at an address of its own agreed. |
-| The test of a lost server drops packets, and no longer removes the route | Sound. A lost server is silent, and a client with no route rightly makes no dial. The limit of two minutes stands. |
+| The test of a lost server drops packets, and no longer removes the route | Sound. A lost server is silent, and does not take away its clients' routes. The limit of two minutes stands. |
+
+The earlier forms of those last two tests were never committed, so they were judged as they now stand.
