@@ -46,6 +46,12 @@ The last is the commit "Have a newcomer dial tls first". Half of the users have 
 But that of users with UDP rose from 0.02 to 0.22, and their p99 from 0.58 to 1.10 s. They also start with fewer dials in hand and fewer carriers over UDP, which is where the failures came from.
 It would be worth another try on a network that is known to have no UDP.
 
+## On seeds that were not used for tuning
+
+The last build did worse on 100 groups from seed 1001 than on the 50 that we had traced. In the order of the first table, 0.22, 0.05 and 0.56% of fetches took over 2 s, and 0.17, 0.03 and 0.14% over 5 s. All the failures, 0.054%, followed a loss of UDP.
+
+With three relays in four freezing and a burn every minute, 20 groups from seed 5001 failed 3.7% of fetches before and 0.46% after.
+
 ## With real packets
 
 `lab bench 'people; 40s: set block-udp=true' --users 6 --for 110s` blocks UDP at the moment of the first burn. The four users who had UDP used to fail 31% of their fetches. In one run after the changes they failed none.
