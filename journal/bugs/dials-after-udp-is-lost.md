@@ -52,6 +52,6 @@ So TCP goes first, unless over 40% of SYNs would go unanswered. All this applies
 
 **The cost.** If all of a young client's relays are blocked at once on a network that freezes flows, its one dial goes to one of them, and it waits out its first minute. With little loss it used to be back in 2 s.
 
-**What is left.** A client that has made five dials in the minute has none for the outage, since the sixth place is kept for a flow that probes. That is what still fails a fetch.
+**What is left.** The sixth place of a minute is kept for a flow that probes, so a young client has one dial for the outage, or none. That dial sends one SYN. If it is lost, or its relay is burned at the same time, the client waits 20 to 70 s. Those are the fetches that still fail.
 
 **Tests.** `TestAClientThatLosesUDPKeepsToTCPThoughARelayFreezes` and `TestFewOfAGroupsFetchesWaitForACarrier`.
