@@ -38,3 +38,21 @@ Now the carrier says when its window is full, and the session holds its packets 
 - At first an answer counted for whichever test was open. A test that is repeated after its hole has been filled passes any check, so behind `strict` skipping began falsely every few seconds, and fetch p99 rose from 0.6 to 4.6 s. Each test now has bytes of its own.
 - Undoing cuts gains little by itself. The window grows only while the kernel knows of no hole, and one cut in three is not undone, as after a timeout. At 10% loss behind `strict` it stayed at 3 to 11 segments, and an upload at 0.6 Mbit/s.
 - Hiding SACKs in turns, so that the kernel leaves recovery now and then, was worked through and not built. Each resend that arrives makes RACK give up all that was hidden before it.
+
+## What a censor sees
+
+The lab's `tcp-check=watch` stands beyond the loss, and counts the holes that are acknowledged unfilled in each 200 segments of a client. A tap that misses packets sees such holes in any connection, so it counts through three taps.
+The rules flag 1, 3 and 9 holes. The ordinary TCP is the same client with `--plain-tcp`. Each row is one run of the main job for 20 s, and cells are the stretches that were flagged.
+
+    sudo larchway lab bench tcp-only,loss=3%,tcp-check=watch --seeds 1 --for 20s --out results
+
+| Loss | A perfect tap | One that misses 0.1% | One that misses 1% |
+|---|---|---|---|
+| 0.5%, skipping | 5 of 10 | 0 of 10 | 0 of 10 |
+| 3% | 11 of 11 | 11 of 11 | 3 of 11 |
+| 10% | 11 of 11 | 11 of 11 | 11 of 11 |
+| 30% | 13 of 13 | 13 of 13 | 13 of 13 |
+| Ordinary TCP, at all four | 0 of 32 | 0 of 32 | 0 of 32 |
+
+So the rule is cheap and good, though 32 stretches say little of false alarms at a country's scale. A censor that stands before the loss sees every segment pass, and this rule finds nothing.
+The tests, the old timestamps and the guessed SACKs are further signs, which were not measured. At 0.5% loss skipping begins too, and gained nothing that one run could show.
