@@ -232,7 +232,9 @@ func (e *Engine) arrival(now, out time.Time, f *flow, p *Packet) time.Time {
 	if !e.ownClocks {
 		at = at.Add(link.skew(out, d))
 	}
-	at = later(at, f.lastAt[d])
+	if !pol.JitterPasses || p.Reliable {
+		at = later(at, f.lastAt[d])
+	}
 	f.lastAt[d] = at
 	if pol.Reorder > 0 && !p.Reliable && e.rng.Float64() < pol.Reorder {
 		at = at.Add(pol.ReorderDelay)

@@ -31,6 +31,7 @@ type Policy struct {
 	BurstTime    time.Duration // its mean duration; with neither, losses are independent
 
 	Jitter       time.Duration // up to this much more each way, keeping a flow's order
+	JitterPasses bool          // unless this lets its packets pass each other
 	Reorder      float64       // the share of packets that others may pass
 	ReorderDelay time.Duration // how late those are
 
@@ -237,6 +238,8 @@ func (p *Policy) setAccess(key, value string) error {
 		return parseNumber(&p.BurstPackets, value, 1, "a number of packets or a duration")
 	case "jitter":
 		return parseDuration(&p.Jitter, value)
+	case "jitter-passes":
+		return parseBool(&p.JitterPasses, value)
 	case "reorder":
 		return parseShare(&p.Reorder, value)
 	case "reorder-delay":
