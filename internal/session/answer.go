@@ -204,7 +204,7 @@ func (s *Session) addReceipts(d *draft, via *path) {
 	if s.standing(via) == standingAvoided && !slices.Contains(s.usable(list[:0]), via) {
 		return // they are still due, on a quicker path
 	}
-	if a.matters && (!via.Resends || via.Loses) && !s.tooSlowForCopies() {
+	if a.matters && (!via.Resends || via.Loses) && !s.tooSlowForCopies() && !s.late() {
 		// Receipts are lost too, and after a flight's last there is no next.
 		a.repeats = a.ownRepeats
 	} else if a.repeats > 0 {

@@ -73,7 +73,7 @@ func (s *Session) callDue() bool {
 		return true
 	}
 	c := &s.call
-	if s.now >= c.sourceAt+callDeadline || !s.blocks.on || s.unreceiptedSources() == 0 {
+	if s.now >= c.sourceAt+callDeadline || !s.blocks.on || s.late() || s.unreceiptedSources() == 0 {
 		return false
 	}
 	// A packet of repair alone is the dearest kind. It takes only what the rest leaves of the budget.
@@ -161,6 +161,9 @@ func (s *Session) addCallSource(d *draft) {
 		d.bytes = wire.Sliding{Newest: c.next, Bytes: next.whole}.Append(d.bytes)
 	}
 	c.owed = min(c.owed+repair.SlidingRate(s.control.Loss().Bound()), float64(bits.OnesCount64(mask)))
+	if s.late() {
+		c.owed = 0 // it would come too late to be played
+	}
 	if next == nil {
 		c.owed = max(c.owed, 1)
 		s.spendCallRepair(d, overhead)

@@ -118,6 +118,9 @@ func (s *Session) gathering() time.Duration {
 	if s.choked() && !s.receiptsQueue() {
 		return chokedGathering
 	}
+	if s.late() {
+		return lateGathering
+	}
 	return 0
 }
 

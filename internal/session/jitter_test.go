@@ -7,6 +7,7 @@ import (
 
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/lab/model"
+	"larchway.example/larchway/internal/lab/traffic"
 )
 
 // Jitter can end the start before it has been measured, and a busy sender then measures it only in drains.
@@ -57,4 +58,21 @@ func TestEverySessionOnAFarAndJitteryLinkFindsItsRate(t *testing.T) {
 	}
 	testkit.Ceiling(t, "the number of slow sessions", slow, 0, 14)
 	testkit.Floor(t, "the slowest download, in Mbit/s,", least, 8, 0.4)
+}
+
+// Half of all packets are later than the jitter's mean, and none of those met a queue.
+func TestPagesFindTheRateOfALongLossyJitteryPath(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	var pages model.Waits
+	for seed := range uint64(4) {
+		w := world(t, "clean,rate-down=50M,rate-up=10M,rtt=200ms,jitter=40ms,loss-down=25%,loss-up=5%", seed)
+		p := w.Connect(4)
+		w.Every(100*time.Millisecond, 20*time.Second, func() { p.Fetch(new(model.Waits)) })
+		w.Every(2500*time.Millisecond, 20*time.Second, func() { p.Page(&pages, traffic.BigPage) })
+		w.Run(50 * time.Second)
+	}
+	if median := pages.Percentile(0.5); median > 3*time.Second {
+		t.Errorf("half of the pages took over %v", median)
+	}
 }

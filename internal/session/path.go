@@ -247,6 +247,7 @@ func (s *Session) handlePathVerdict(f wire.Path) {
 
 // reviewPaths acts on changes of health.
 func (s *Session) reviewPaths() {
+	s.countPaths()
 	was := s.route.delivering
 	s.route.delivering = false
 	for _, p := range s.paths {
@@ -262,8 +263,8 @@ func (s *Session) reviewPaths() {
 		if state == p.reported {
 			continue
 		}
-		if state >= Benched && !p.Resends {
-			s.presumeAllLost(p) // one that resends still holds them, and lags in its own time
+		if state >= Benched && !p.Resends && !s.late() {
+			s.presumeAllLost(p) // one that resends still holds them, and so does a late link
 		}
 		if state == Abandoned && s.config.Role == Client {
 			s.raiseLazily(&p.verdict)

@@ -19,6 +19,9 @@ const (
 	watchFor = idleAfter - health.MinGap
 	// Heartbeats are busyBeat apart for busyFor after that byte, and then quietBeat.
 	busyBeat, quietBeat, busyFor = 600 * time.Millisecond, 2400 * time.Millisecond, 500 * time.Millisecond
+	// An exit that has had none for missedBeat asks, since its client may be idle after all. The answer
+	// must come within the 4.7 s by which LongestAbsence exceeds ResumeWindow.
+	missedBeat = quietBeat * 3 / 2
 	// An idle session's heartbeats stay under the 30 s after which a NAT may forget a flow.
 	keepAliveMax = KeepAlive
 	// expiryMargin covers the gap between heartbeats and the way to the exit.
@@ -154,7 +157,7 @@ func (s *Session) questionAt(p *path) Time {
 		if s.heardIdle || s.allFreeze || p.Resends || p.askedAt > s.heardAt+quietBeat {
 			return Never
 		}
-		return s.heardAt + 2*quietBeat // the heartbeats have stopped; see probeAt
+		return s.heardAt + missedBeat // the heartbeats have stopped; see probeAt
 	case p.askedAt < s.roundAt:
 		return s.roundAt
 	case p.receipted == 0:
@@ -254,6 +257,9 @@ func (s *Session) probed(p *path) {
 		}
 	case p.Resends:
 		gap = health.MinGap // the carrier resends the first
+	}
+	if p.receipted > 0 && s.late() {
+		gap = max(gap, lateProbeGap)
 	}
 	p.probeAt = s.now + gap*3/4 + s.jitter(gap/2)
 }

@@ -301,6 +301,9 @@ func (s *Session) risk(l lane) float64 {
 	if l == shortLane {
 		risk = max(risk, s.congestion.spells.risk())
 	}
+	if s.late() {
+		risk = max(risk, lateRisk)
+	}
 	if s.Congested() {
 		risk = max(risk, congestedRisk)
 	}

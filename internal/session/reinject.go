@@ -135,12 +135,7 @@ func (s *Session) planReinjections(usable []*path, resuming bool) {
 	for alive && s.canOpen() && s.now-(*s.unsent.At(0)).standstill.since >= reinjectEvery/3 {
 		s.openNext()
 	}
-	every, least := reinjectEvery, minReinjection
-	if s.strained() {
-		every, least = strainedEvery, minStrainedReinjection
-	} else if s.backedUp() {
-		every = strainedEvery
-	}
+	every, least, budget := s.reinjectionRound()
 	timed, again := n.lookAt > 0, s.canOpen() || pending(&s.signals.urgent)
 	*n = reinjector{freshAt: n.freshAt, hurryTo: n.hurryTo}
 	for _, st := range s.streams {
@@ -156,7 +151,7 @@ func (s *Session) planReinjections(usable []*path, resuming bool) {
 		n.quickest, n.paths = s.quickest(usable), slices.DeleteFunc(slices.Clone(s.paths), func(p *path) bool { return !s.worthTrying(p) })
 	}
 	// A path may be throttled by itself, so each gets the least whatever the others take.
-	budget, bytes, copies := int(s.pace()*every.Seconds())/6, 0, 0
+	bytes, copies := 0, 0
 	n.size = min(max(max(budget, least)/max(len(n.streams), 1)-frameHeader, leastReinjectSize), reinjectSize)
 	if resuming {
 		budget = max(budget, usable[0].pipe.room())
@@ -176,6 +171,20 @@ func (s *Session) planReinjections(usable []*path, resuming bool) {
 	} else if again {
 		n.lookAt = s.now + every
 	}
+}
+
+// reinjectionRound returns the time between two rounds, and the least and the usual bytes in one.
+func (s *Session) reinjectionRound() (every time.Duration, least, budget int) {
+	sixth := func(d time.Duration) int { return int(s.pace()*d.Seconds()) / 6 }
+	switch {
+	case s.late():
+		return reinjectEvery, minStrainedReinjection, min(sixth(reinjectEvery), 2*minStrainedReinjection)
+	case s.strained():
+		return strainedEvery, minStrainedReinjection, sixth(strainedEvery)
+	case s.backedUp():
+		return strainedEvery, minReinjection, sixth(strainedEvery)
+	}
+	return reinjectEvery, minReinjection, sixth(reinjectEvery)
 }
 
 // quickest returns the path for a stream's first tries, or nil.

@@ -247,7 +247,7 @@ func (s *Session) draftPayload(d *draft, usable []*path) *path {
 	default:
 		s.addFrames(d, kind, l)
 	}
-	if (s.answer.waiting > 0 || s.answer.repeats > 0 || p.receipted == 0) && d.room() >= roomForReceipts {
+	if d.room() >= roomForReceipts && s.receiptsRide(p) {
 		s.addReceipts(d, p)
 	}
 	if dated {

@@ -51,9 +51,14 @@ func (st *Stream) reviewStandstill(resuming bool) bool {
 	} else if s.now < st.reinjectedAt+st.backoff() {
 		w.bytes, w.confirm = w.bytes && w.tries == 0, false
 	}
-	w.everywhere = !s.Congested() && !s.choked() && (w.bytes && (s.backedUp() || w.tries > 0 && s.now-w.since >= everywhereAfter) || w.confirm && unheard >= everywhereAfter)
+	bytesStuck := w.bytes && (s.backedUp() || w.tries > 0 && s.now-w.since >= everywhereAfter)
+	confirmStuck := w.confirm && unheard >= everywhereAfter
+	w.everywhere = (bytesStuck || confirmStuck) && s.othersMayBeQuicker()
 	return sending || confirming
 }
+
+// othersMayBeQuicker reports whether a try on every path may get round what holds up the first.
+func (s *Session) othersMayBeQuicker() bool { return !s.Congested() && !s.late() && !s.choked() }
 
 // patience returns how long the stream's bytes may stand still.
 func (st *Stream) patience() time.Duration {

@@ -104,6 +104,9 @@ func (uplinkSender) lossAt(s *Session, p *path, e *sentPacket) Time {
 		return e.At + min(p.delay.Smoothed, p.delay.Least()+p.delay.Queue) + p.reorder
 	}
 	overdue := e.At + max(p.timeout(), s.restraint())
+	if s.uplink(p.uplink).throughAt <= e.At && s.late() {
+		return max(overdue, e.At+latePatience)
+	}
 	if s.uplink(p.uplink).throughAt >= overdue-maxReceiptDelay-s.rtt() {
 		// A much later one has, on another path, and receipts speak of all paths at once.
 		return overdue - maxReceiptDelay

@@ -10,6 +10,7 @@
 // A queue that stands though we yield is someone else's (standing.go), and the sender then
 // competes for half of the link (compete.go, dispersion.go). A policer shows no queue
 // at all, and is found by asking whether sending less loses less (policer.go, dip.go).
+// Jitter is told from a short queue (jitter.go), and a long one makes the link late (late.go).
 package rate
 
 import (
@@ -52,6 +53,8 @@ type Controller struct {
 	link        dispersion
 	policer     policer
 	burst       burstLimit
+	jitter      jitter
+	fades       fades
 
 	round    time.Duration // the least recent round trip
 	rtt      time.Duration // smoothed
@@ -87,6 +90,7 @@ func (c *Controller) Start(rtt time.Duration) {
 	c.rtt, c.flight.trip, c.flight.usualTrip = c.round, c.round, c.round
 	c.rate = startRate(c.round)
 	c.capacity, c.standing = capacity{rate: c.rate}, standing{before: c.rate}
+	c.fades = fades{shared: c.fades.shared}
 }
 
 // Forget says that the link may be a new one. It starts afresh if the rate is below a new session's.
@@ -105,9 +109,9 @@ func (c *Controller) Loss() *Loss { return &c.loss }
 // Rate returns the rate to plan by.
 func (c *Controller) Rate() float64 { return c.policer.cap(c.capacity.expected()) }
 
-// Pace is Rate, but next to nothing while receipts have stalled.
+// Pace is Rate, but next to nothing while the link has stopped.
 func (c *Controller) Pace(now time.Duration) float64 {
-	if c.flight.stalled(now) {
+	if c.stopped(now) {
 		return minRate
 	}
 	return c.Rate()
@@ -145,6 +149,9 @@ func (c *Controller) Sent(now time.Duration, size int, asks bool, h Haste) Stamp
 	if h == Urgent || !asks || h == Awaited && c.competition.on {
 		rate = c.policer.cap(max(rate, c.urgentRate))
 	}
+	if h == Urgent || !asks {
+		rate = max(rate, c.leastHurriedRate(now))
+	}
 	lead, gap := c.pacer.Debt(now), now-c.sentAt
 	held := now <= c.heldTo || lead > 0 || c.flight.blocked
 	c.pacer.Spend(now, size, rate)
@@ -163,8 +170,7 @@ func (c *Controller) Sent(now time.Duration, size int, asks bool, h Haste) Stamp
 // use. It reports whether the route has changed, so that every meter needs a new base.
 func (c *Controller) Delayed(now time.Duration, s Stamp, d *Delay, least time.Duration) (rerouted bool) {
 	c.round, c.rtt = max(least, minRound), max(d.Smoothed, minRound)
-	// Our own batches account for the first millisecond, and the packets' sizes for more.
-	c.noise += (max(2*d.Noise-time.Millisecond-c.Time(packet), 0) - c.noise) / 8
+	c.measureNoise(d)
 	c.ageBase(now, s, &d.base)
 	rerouted, c.rerouted = c.rerouted, false
 	return rerouted
@@ -181,6 +187,7 @@ func (c *Controller) Queued(now time.Duration, s Stamp, delay time.Duration) {
 	}
 	r := reading{s, delay, delay - scale(own, min(c.share(now), 1))}
 	v := c.interval(r)
+	c.noteSureQueue(now, r)
 	c.flight.measure(now, r, c.last, float64(max(c.Bytes(c.round), min(c.Bytes(usualMemory), yieldBytes))))
 	c.capacity.measureStretch(v)
 	c.noteOutage(r, v)
@@ -195,6 +202,7 @@ func (c *Controller) Queued(now time.Duration, s Stamp, delay time.Duration) {
 	if k := &c.capacity; k.rate < thinRate && c.standing.highest > LongQueue {
 		k.usual = min(k.usual, k.rate) // this is no brief dip, and what was planned for more would fill the link
 	}
+	c.followFades(now, r, v)
 	c.last, c.loss.overflowing = r, c.nearlyFull(now, r)
 	c.steer(now, r)
 }

@@ -9,6 +9,8 @@ const (
 	// While a queue stands, a train leaves this often. Up to trainPackets follow its
 	// first, or on a fast link as many as take shortestTrain.
 	trainEvery, trainPackets, shortestTrain = 50 * time.Millisecond, 5, 3 * time.Millisecond
+	// Under jitter, it has as many as we send in trainSteps of its steps.
+	trainSteps = 4
 	// The link's rate is the mean of about so many reports, once those add up to leastTimed.
 	trainReports, leastTimed = 12, 3 * time.Millisecond
 	// trainLife is how long it is believed after the last train.
@@ -61,6 +63,12 @@ func (c *Controller) Train(now time.Duration, h Haste) int {
 	}
 	d.queued += min(c.standing.rounds, 1)
 	packets := max(min(c.Bytes(trainEvery/2)/packet, trainPackets), min(c.Bytes(shortestTrain)/packet, 10*trainPackets), 1)
+	// Jitter adds about its mean step to any train, so a short one reads several times too low a rate.
+	long := min(c.Bytes(min(trainSteps*c.noise, 2*trainEvery))/packet, 10*trainPackets)
+	if m.on && !d.even() && long > packets {
+		d.nextAt = now + 2*c.Time(long*packet)
+		return long
+	}
 	if d.nextAt = now + max(trainEvery, c.Time(4*packet)); known && now < m.fullAt+2*c.rtt {
 		d.nextAt += 4 * trainEvery
 		return (packets + 1) / 2

@@ -10,6 +10,8 @@ const (
 	// lullMargin covers a burst and a late timer.
 	lullMargin = 8 * time.Millisecond
 
+	// Bulk's window allows for a trip of longestTrip times the least.
+	longestTrip = 1.2
 	// Pages may go a little beyond the window. Short flights may go much further,
 	// since one that is held back learns only a round trip late that the link has recovered.
 	awaitedRoom, urgentRoom = 1.15, 300 * time.Millisecond
@@ -87,11 +89,16 @@ func (f *flight) stalled(now time.Duration) bool {
 }
 
 // window returns how many bytes may be in flight ahead of such a packet.
-func (c *Controller) window(h Haste) float64 {
+func (c *Controller) window(now time.Duration, h Haste) float64 {
 	f, target, least := &c.flight, c.queueTarget(), c.leastTarget()
+	trip := f.trip
+	if h != Urgent && !c.competition.on {
+		// A queue on the way back is no reason to put more into the link, which may fade too.
+		trip = min(trip, scale(c.round, longestTrip)+maxTarget)
+	}
 	// On a steady link a missing receipt was most likely lost, so the sender goes on
 	// through a lull. The more the link varies, the more likely that it has stopped.
-	span := f.trip + max(target+f.gap*7/10, least+f.lull+lullMargin-(target-least)/2)
+	span := trip + max(target+f.gap*7/10, least+f.lull+lullMargin-(target-least)/2)
 	if m := &c.competition; m.on && m.tentative {
 		span += m.first - f.gap/2
 	} else if m.on {
@@ -99,7 +106,8 @@ func (c *Controller) window(h Haste) float64 {
 	}
 	switch {
 	case h == Urgent:
-		return c.hurriedRate()*(2*span+urgentRoom).Seconds() + min(c.Rate()/8, 12*packet)
+		rate := max(c.hurriedRate(), c.leastHurriedRate(now))
+		return rate*(2*span+urgentRoom).Seconds() + min(c.Rate()/8, 12*packet)
 	case h == Awaited && c.competition.on:
 		return c.Rate()*span.Seconds() + 3*packet
 	case h == Awaited:
@@ -112,7 +120,11 @@ func (c *Controller) window(h Haste) float64 {
 // ask again if no receipt has come. Call it only with a packet to send.
 func (c *Controller) Admits(now time.Duration, h Haste) (ok bool, wake time.Duration) {
 	f := &c.flight
-	if f.bytes() < c.window(h) && !f.stalled(now) {
+	held := f.stalled(now)
+	if h == Urgent {
+		held = c.stopped(now)
+	}
+	if !held && f.bytes() < c.window(now, h) {
 		return true, now
 	}
 	// All that is in flight may have been lost, so single packets go at growing intervals.

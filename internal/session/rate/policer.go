@@ -139,6 +139,10 @@ func (c *Controller) Resolved(now time.Duration, s Stamp, streak int) {
 	case s.At < p.from, s.At < p.outageTo:
 	case s.Small && s.Paced && c.rate < referenceRate/4 && !c.queues():
 		// It slips through where a limit in bytes drops the rest.
+	case !c.competition.on && c.last.delay > LongQueue/2:
+		// A policer keeps no queue, so these were lost to an overflow.
+		p.limit = 0
+		p.enter(listening)
 	case c.competition.on:
 		if c.last.delay < c.standing.highest*2/3 {
 			p.background.Count(lost, 5000)

@@ -15,10 +15,6 @@ const (
 	overshootGain, steadyOvershoot, overshootMemory = 3, time.Millisecond, 4 * time.Second
 	// Jitter that passes for a queue costs many rounds, so a route beyond longRoute keeps a margin.
 	longRoute = 200 * time.Millisecond
-	// The delay that remains in a drain has some queue in it, so only jitterShare of it is taken for jitter.
-	jitterShare = 0.8
-	// Uniform jitter spans jitterRange times the mean step between two delays.
-	jitterRange = 3
 	// Short flights and calls slow down only behind a queue of urgentQueue.
 	urgentQueue = 40 * time.Millisecond
 	// The queue is emptied this often, so that it never passes for the route's own delay.
@@ -29,7 +25,6 @@ const (
 // One that varies needs enough to have bytes at hand when it speeds up, and how far the
 // queue overshoots when it slows down is a measure of that.
 type target struct {
-	jitter    time.Duration // the mean delay when there is no queue
 	overshoot time.Duration
 
 	emptyAt            time.Duration // when the link was last idle, or a drain began
@@ -41,7 +36,7 @@ func (t *target) draining(now time.Duration) bool { return now >= t.drainFrom &&
 // leastTarget is higher for slower sessions, so where two share a link the faster yields.
 func (c *Controller) leastTarget() time.Duration {
 	margin := min(max(c.round-longRoute, 0)/20, maxTarget)
-	return c.target.jitter + margin + scale(steadyTarget, min(max(math.Sqrt(referenceRate/c.Rate()), 0.4), 5))
+	return c.jitterAllowance() + margin + scale(steadyTarget, min(max(math.Sqrt(referenceRate/c.Rate()), 0.4), 5))
 }
 
 func (c *Controller) queueTarget() time.Duration {
@@ -50,7 +45,7 @@ func (c *Controller) queueTarget() time.Duration {
 }
 
 // emptyQueue returns the queue that is as good as none.
-func (c *Controller) emptyQueue() time.Duration { return (c.target.jitter + c.leastTarget()) / 2 }
+func (c *Controller) emptyQueue() time.Duration { return (c.jitterAllowance() + c.leastTarget()) / 2 }
 
 // Tolerance returns the longest queue that is no surprise.
 func (c *Controller) Tolerance() time.Duration { return c.queueTarget() + c.leastTarget()*3/2 }
@@ -64,13 +59,7 @@ func (c *Controller) adjustTarget(now time.Duration, r reading) {
 		over = scale(over, min(1.3*c.share(now), 1))
 		t.overshoot += scale(over-t.overshoot, min(r.At-c.last.At, longestGap).Seconds()/overshootMemory.Seconds())
 	}
-	if !r.Full || !c.capacity.settled || t.draining(r.At) && r.At > (t.drainFrom+t.drainTo)/2 {
-		t.jitter += (scale(min(max(r.queue, 0), 2*c.noise), jitterShare) - t.jitter) / 8
-	}
-	// A busy sender has too few drains to learn it in time. Noise stands in, if it scatters trains and explains the delay.
-	if c.flight.total < learningBytes && c.link.uneven() && r.delay < jitterRange*c.noise {
-		t.jitter = max(t.jitter, scale(c.noise, jitterShare))
-	}
+	c.measureJitter(r)
 	if !r.Full || c.capacity.calm > 1 && t.overshoot > steadyOvershoot {
 		t.emptyAt = now
 	} else if now > t.emptyAt+drainEvery {
