@@ -26,7 +26,7 @@ func TestAFadedUplinkIsSparedCopiesAndRetries(t *testing.T) {
 		before := w.Stats().Traffic[middlebox.Up].Offered.Bytes
 		fault(t, w, "set rate-up=100k")
 		w.Run(2 * time.Second)
-		total += int64(w.Stats().Traffic[middlebox.Up].Offered.Bytes - before)
+		total += w.Stats().Traffic[middlebox.Up].Offered.Bytes - before
 	}
 	// The call and the requests alone are about 37,000. A sender that ignores the fade sends over 90,000.
 	if mean := total / runs; mean > 70_000 {

@@ -63,7 +63,10 @@ func (c *Controller) Late(now time.Duration) bool {
 // If late receipts still come and tell of no queue, the fade is on their way only.
 func (c *Controller) stopped(now time.Duration) bool {
 	passing := now < c.flight.readAt+stallLag && c.last.delay < lateQueue+c.jitter.mean
-	return c.flight.stalled(now) && !(passing && c.fades.explain(now))
+	if passing && c.fades.explain(now) {
+		return false
+	}
+	return c.flight.stalled(now)
 }
 
 // followFades takes each reading, after the capacity has.
