@@ -103,8 +103,17 @@ func TestSixLastShotsReachASlowOrLossyUplink(t *testing.T) {
 	t.Parallel()
 	for back := range 2 {
 		mixedOutage{"clean", 300 * second, back, "rtt=2s", behindCDN}.outlast(t)
-		mixedOutage{"lossy", 300 * second, back, "block-udp=false", behindCDN}.outlast(t)
 	}
+	// At 30% loss, all three packets of the relay's answer to a last shot are lost one time in 37.
+	testkit.Odds{Known: 0.04, Worse: 0.15}.Try(t, "the session expired on a lossy uplink", 12, func(run uint64) bool {
+		o := mixedOutage{"lossy", 300 * second, int(run % 2), "block-udp=false", behindCDN}
+		score := must(Row{network: o.network, play: o.play}.Try(run/2, false, Options{}))
+		expired := score.Samples[Expiries][0] > 0
+		if !expired && len(score.Broken) > 0 {
+			t.Errorf("run %d broke %v", run, score.Broken)
+		}
+		return expired
+	})
 }
 
 // Only four dials fit after the five minutes, and there are six ways. The outage of 297 s above is this test's ceiling.
