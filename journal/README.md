@@ -33,6 +33,8 @@ An entry is *current* if no later one overturns its decision or finding. Otherwi
 | [Calls](calls.md) | Repair and receipts inside a call's own packets | Current |
 | [Datagram bursts](datagram-bursts.md) | Why large datagrams vanished on a link with no loss | Current |
 | [A window clocked by receipts](a-window-clocked-by-receipts.md) | Rate control on mobile, shared and slow links | Current |
+| [A link that is late](a-late-link.md) | Sending less into a fade, and what that costs under throttles | Current |
+| [Jitter is not a queue](jitter-is-not-a-queue.md) | Finding the rate of a long, jittery path | Current |
 | [A forecast of the queue](a-forecast-of-the-queue.md) | The controller that lost to the window, with the figures of both | Never shipped; it lost to [A window clocked by receipts](a-window-clocked-by-receipts.md) |
 | [Thin uplinks, slow links and crowds](thin-and-slow-links.md) | What filled such links, and what did not help on others | Current |
 | [Links that others chose](links-that-others-chose.md) | Where the new controllers and the search for names are worse than before, and why | Current |
@@ -362,6 +364,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 
 ### Sessions and dials
 
+- [An exit asked its quiet client too late](bugs/an-exit-that-asked-too-late.md)
 - [Old uploads starved beside younger ones](bugs/old-uploads-starved.md)
 - [A client outlives its account](bugs/an-account-that-ends.md)
 - [An expired certificate is refused](bugs/an-expired-certificate-is-refused.md), which replaces part of [A repeated login and an expired certificate passed](bugs/repeated-logins.md)
