@@ -93,5 +93,5 @@ We kept the loop as it was. [An earlier try](what-a-server-can-still-save.md) ha
 **Admission.** Any strain of 100 ms limited an exit's growth to 2% a second, so a hiccup of the machine's turned sessions away from an exit with five idle cores. That now needs the loop's workers to be 60% busy too.
 In one pair of runs on a host that withheld much time, 66f486e9 had admitted 3,027 of 5,000 sessions by the end of the baseline, and this build 4,985. A strain of 500 ms still slows admission, whatever its cause.
 
-**Advice** left at 500 notes a second, so 20,000 sessions needed 40 s. Batches now grow so that a round takes 1.5 s, unless the exit is short of CPU.
+**Advice** left at 500 notes a second, so 20,000 sessions needed 40 s. Batches now grow so that a round takes 1.5 s. We first kept the old pace for an exit that is short of CPU, but on crowded cores that left three quarters untold after 5 s.
 In a test with no clients, 20,000 sessions were all handed their notes 2.1 s after the bulletin. We have not measured their delivery.

@@ -24,7 +24,7 @@ const (
 
 	// One burn is news to most sessions, just as its users are all redialling. So the
 	// notes, and the lists that may go with them, leave in batches. These are
-	// large enough to reach all within adviceRound, unless the exit is short of CPU.
+	// large enough to reach all within adviceRound.
 	leastAdviceBatch = 10
 	adviceGap        = 20 * time.Millisecond
 	adviceRound      = 1500 * time.Millisecond
@@ -313,23 +313,15 @@ func (x *Exit) followBoard() {
 		})
 		// The search takes a tenth of a core at most, unless news would then be late.
 		rest = min(10*time.Since(start), adviceRound)
-		for all := len(stale); len(stale) > 0; rest -= adviceGap {
-			next, n := time.Now().Add(adviceGap), min(adviceBatch(all, x.strained()), len(stale))
-			for _, s := range stale[:n] {
+		size, next := max(leastAdviceBatch, len(stale)/int(adviceRound/adviceGap)+1), time.Now()
+		for batch := range slices.Chunk(stale, size) {
+			for _, s := range batch {
 				s.do(s.noteAdvice)
 			}
-			stale = stale[n:]
+			next, rest = next.Add(adviceGap), rest-adviceGap
 			if !ctxtime.SleepUntil(x.ctx, next) {
 				return
 			}
 		}
 	}
-}
-
-// adviceBatch returns how many sessions are told at once, when there is news for so many.
-func adviceBatch(sessions int, strained bool) int {
-	if strained {
-		return leastAdviceBatch
-	}
-	return max(leastAdviceBatch, sessions/int(adviceRound/adviceGap)+1)
 }
