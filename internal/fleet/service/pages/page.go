@@ -1,13 +1,9 @@
 package pages
 
 import (
-	"bytes"
 	"context"
-	_ "embed"
 	"encoding/base64"
-	"html/template"
 	"net/http"
-	"strings"
 	"time"
 
 	"github.com/skip2/go-qrcode"
@@ -20,11 +16,6 @@ import (
 	"larchway.example/larchway/internal/fleet/service/api"
 	"larchway.example/larchway/internal/fleet/usage"
 )
-
-//go:embed page.html
-var pageText string
-
-var page = template.Must(template.New("page").Parse(pageText))
 
 // policy allows no script, and nothing from another host.
 const policy = "default-src 'none'; img-src data:; style-src 'unsafe-inline'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
@@ -44,11 +35,8 @@ type view struct {
 	Left    []string // of data and days, as far as they are limited
 
 	Address  string
-	Link, QR template.URL // empty if there is no link
+	Link, QR string // empty if there is no link
 }
-
-// SupportText is the support address as people write it.
-func (v view) SupportText() string { return strings.TrimPrefix(v.Support, "mailto:") }
 
 func languageOf(r *http.Request) *texts.Language {
 	return texts.Match(r.URL.Query().Get("lang"), r.Header.Get("Accept-Language"))
@@ -59,15 +47,13 @@ func (s *Server) servePage(w http.ResponseWriter, r *http.Request, account servi
 	v.describe(account.User, s.describe(r.Context(), account))
 	v.AtLimit = !v.Refused && s.wasAtLimit(r.Context(), account.User)
 	if link := s.reply(r.Context(), account).Link; link != "" {
-		v.Address, v.Link = api.AddressOf(r, account.Registrar, account.User.Account), template.URL(link)
+		v.Address, v.Link = api.AddressOf(r, account.Registrar, account.User.Account), link
 		if png, err := qrcode.Encode(v.Address, qrcode.Medium, -8); err == nil { // 8 pixels a module
-			v.QR = template.URL("data:image/png;base64," + base64.StdEncoding.EncodeToString(png))
+			v.QR = "data:image/png;base64," + base64.StdEncoding.EncodeToString(png)
 		}
 	}
-	var body bytes.Buffer
-	_ = page.Execute(&body, v) // the template is tested, and a buffer takes everything
 	w.Header().Set("Content-Security-Policy", policy)
-	send(w, http.StatusOK, "text/html; charset=utf-8", body.Bytes())
+	send(w, http.StatusOK, "text/html; charset=utf-8", v.render())
 }
 
 // describe returns the account as the API would, with its use if it has a quota and the exits answer.
