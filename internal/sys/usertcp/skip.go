@@ -31,7 +31,7 @@ const (
 	takenAfter = 3 * time.Second
 	// Skipped segments that come again so many times show that the acknowledgements do not pass.
 	stuckResends = 3
-	// Each time that happens, twice as many tests must pass, up to this.
+	// Each time that happens again within skipFor, twice as many tests must pass, up to this.
 	mostAnswers = 8
 	// So many skipped holes are remembered, to take them if they were only late, and to go back to.
 	maxSkipped = 512
@@ -47,6 +47,8 @@ type skipper struct {
 	skipped []run  // in order
 	untold  []Hole // that the owner has yet to take
 	holeAt  time.Duration
+	// wentBackAt is when the peer was last found stuck.
+	wentBackAt time.Duration
 
 	// The test acknowledges up to testTo, and is void once all below that has come. It is zero with no test.
 	testTo    int64
@@ -183,7 +185,9 @@ func (m *machine) takeSkipped(now time.Duration, offset int64, data []byte, deli
 		k.resentAt, k.resends = offset, 0
 	}
 	k.resends++
-	if k.resends >= stuckResends && k.state == SkipOn {
+	// With no hole beyond this segment, any box would pass our acknowledgement, which was merely lost.
+	holeBeyond := len(k.skipped) > 0 && k.skipped[len(k.skipped)-1].start >= end
+	if k.resends >= stuckResends && k.state == SkipOn && holeBeyond {
 		m.goBack(now, end)
 	}
 }
@@ -192,7 +196,11 @@ func (m *machine) takeSkipped(now time.Duration, offset int64, data []byte, deli
 func (m *machine) goBack(now time.Duration, offset int64) {
 	k := &m.skip
 	holes := slices.DeleteFunc(k.skipped, func(x run) bool { return x.start < offset })
-	k.state, k.skipped, k.holeAt, k.needed = SkipTesting, nil, now, min(2*max(k.needed, 1), mostAnswers)
+	if now > k.wentBackAt+skipFor {
+		k.needed = 0
+	}
+	k.state, k.skipped, k.holeAt, k.wentBackAt = SkipTesting, nil, now, now
+	k.needed = min(2*max(k.needed, 1), mostAnswers)
 	for i := len(holes) - 1; i >= 0; i-- {
 		if holes[i].end < m.expected {
 			m.runs = slices.Insert(m.runs, 0, run{holes[i].end, m.expected})

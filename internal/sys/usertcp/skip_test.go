@@ -198,3 +198,16 @@ func TestAnAnswerToAnEarlierTestPassesNoOther(t *testing.T) {
 		t.Errorf("after the second one's answer the state is %d", relay.skip.state)
 	}
 }
+
+func TestAResendShowsAStuckPeerOnlyIfAHoleLiesBeyondIt(t *testing.T) {
+	for resent, want := range map[uint32]Skipping{0: SkipTesting, 200: SkipOn} {
+		e := newWire(1, 0).ends[0]
+		e.startSkipping(0, true)
+		for _, from := range []uint32{0, 200, resent, resent, resent} {
+			e.handle(0, &segment{seq: e.RecvNext + from, ack: e.SendNext, data: make([]byte, 100)}, e.deliver)
+		}
+		if e.skip.state != want || (e.expected == 100) != (want == SkipTesting) {
+			t.Errorf("after resends at %d the state is %d, and %d bytes are acknowledged", resent, e.skip.state, e.expected)
+		}
+	}
+}
