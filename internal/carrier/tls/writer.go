@@ -64,7 +64,9 @@ func (s *stream) writeBundle(b *bundle) error {
 	if s.skipping().Loses() && s.socket.inKernel() {
 		return s.writeUnpaced(b)
 	}
-	s.socket.apart = false
+	if s.socket.apart { // never behind a CDN, where other goroutines write to the socket too
+		s.socket.apart = false
+	}
 	g, data, labels, steered := &s.governor, b.data, b.labels, s.steers(b)
 	for len(data) > 0 {
 		now := clock()
