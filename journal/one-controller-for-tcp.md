@@ -23,6 +23,7 @@ The relay sends each packet as it comes, and reports ten times a round trip what
 | Is the queue an upload's? | The client's timestamps show the wait on the way back, if they count milliseconds | The controller needs the delay one way |
 | May the relay still hold a packet? | Its report has the room in the client's window, and the exit stays within that | A young connection's window is 64 KB |
 | Does the TCP end at the client? | Only once a receipt has come about as soon as TCP's acknowledgement | A proxy acknowledges at once, and the controller would flood it |
+| Can a relay lie? | It can charge at most five bytes for each that it is given, and report no wait longer than the packet has been gone | Otherwise one relay could stop all of a session's carriers |
 | Has one path failed? | When a packet that left a round trip later has arrived on another | Short flights no longer have copies on every path |
 
 The governor remains for a relay with no helper, for a CDN, behind a box that reassembles, for an exit of an earlier release, and for every upload. Each case falls back by itself, since a packet with no care is governed.
@@ -41,6 +42,21 @@ These are from the model, which runs the session and the relay's TCP on a virtua
 | Each packet of a short flight on the emptiest path, not all on one (kept) | 250; 985; 12.5 | 434; 1,989; 6.5 | 468; 2,152; 5.0 | 1,467; 14,534; 0.25 |
 | Repeats until a hole's risk is 0.03%, not 0.1% | 257; 987; 12.4 | the same | 546; 2,507; 4.3 | 1,484; 16,840; 0.24 |
 | Repeats limited to 12% of the rate, not 20% (15% was kept) | 259; 1,014; 12.6 | 489; 1,886; 6.6 | 504; 2,026; 5.2 | 1,255; 11,787; 0.35 |
+
+Letting a short flight pass 40 ms of the debt that reported resends leave took fetch p50 and p99 from 234 and 379 ms to 212 and 320 behind a policer for each flow, and from 321 and 778 to 302 and 718 at 30% loss (two seeds).
+
+## What gained nothing
+
+These were tried on the 32 mobile users with no UDP and under 15 Mbit/s among 200 of `people`, where 2.8% of fetches took over 5 s. Much of that is the model's upward direction, since a perfect uplink made it 1.0%.
+
+| Change | Over 5 s |
+|---|---|
+| No limit on what backed-up paths may hold | 3.3%, and half as much again was sent into a policer |
+| Fresh short flights first in an overload | 2.6% |
+| No copy on another path unless one has fallen behind | 2.6% |
+| No repeats behind a standing queue | 2.4% |
+
+Reporting the least delay of each interval, or only the delays of the download's path, moved downloads under jitter by less than seeds do.
 
 ## Wrong guesses
 

@@ -22,6 +22,7 @@ type stats struct {
 	resets                         [session.NumReasons]atomic.Uint64
 	shed                           atomic.Uint64
 	hellosDropped, junk            atomic.Uint64
+	steered                        atomic.Uint64 // of packetsOut
 	packetsIn, packetsOut          atomic.Uint64
 	bytesUp, bytesDown             atomic.Uint64
 
@@ -158,6 +159,7 @@ func (x *Exit) report(r metrics.Report) {
 	const packets, payload = "Session packets.", "Bytes of streams and datagrams."
 	r.Counter("exit_packets_total", packets, s.packetsIn.Load(), "direction", "up")
 	r.Counter("exit_packets_total", packets, s.packetsOut.Load(), "direction", "down")
+	r.Counter("exit_steered_packets_total", "Packets for tls carriers that the exit paced, by their relays' reports.", s.steered.Load())
 	r.Counter("exit_payload_bytes_total", payload, s.bytesUp.Load(), "direction", "up")
 	r.Counter("exit_payload_bytes_total", payload, s.bytesDown.Load(), "direction", "down")
 	x.trunks.Stats().Report(r)

@@ -106,6 +106,7 @@ type sender struct {
 	out     Outbox
 	begun   bool
 	packets uint64
+	steered uint64 // of those
 	sealed  [join.MaxPacket]byte
 }
 
@@ -128,6 +129,7 @@ func (s *live) transmit(now session.Time, to *sender) {
 		if p.Care == steer.Governed {
 			to.out.AddPlain(b.route, b.keys, p.Number, plaintext[:p.Len])
 		} else {
+			to.steered++
 			to.out.AddWith(p.Care, b.route, b.keys.Seal(to.sealed[:0], p.Number, plaintext[:p.Len]))
 		}
 	}
@@ -138,6 +140,7 @@ func (x *Exit) flushSender(worker int) {
 	if to := &x.senders[worker]; to.begun {
 		to.out.Send()
 		x.stats.packetsOut.Add(to.packets)
-		to.begun, to.packets = false, 0
+		x.stats.steered.Add(to.steered)
+		to.begun, to.packets, to.steered = false, 0, 0
 	}
 }

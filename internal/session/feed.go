@@ -17,6 +17,8 @@ const (
 	reportSilence = 2 * time.Second
 	// maxFed bounds the packets that are remembered for reports.
 	maxFed = 1 << 15
+	// A relay may charge the controller so many bytes of its own for each that it is given, and so many at first.
+	extraShare, firstExtra = 5, 64 << 10
 	// framing is the most that a join and a carrier add to a packet inside TCP.
 	framing = 50
 )
@@ -39,6 +41,7 @@ type feed struct {
 	total, edge uint64
 
 	delay  rate.Delay // of the link, with no wait for holes
+	extra  int        // bytes that its relay may yet charge
 	streak int        // first copies lost in a row
 	slowTo Time       // it has lately fallen behind the other paths
 }
@@ -68,6 +71,7 @@ func (p *path) unwrap(low uint32) uint64 { return p.next - 1 - uint64(uint32(p.n
 func (f *feed) remember(e fedPacket, size int) {
 	f.total += uint64(size)
 	e.total = f.total
+	f.extra = min(f.extra+extraShare*size, maxSteered)
 	if f.sent.Len() == maxFed {
 		f.sent.Pop()
 	}
@@ -82,7 +86,7 @@ func (s *Session) HandleReport(now Time, id PathID, r *steer.Report) {
 		return
 	}
 	if p.feed == nil {
-		p.feed = &feed{serial: r.Serial - 1, counts: r.Counts, delay: rate.NewDelay(p.delay.Least())}
+		p.feed = &feed{serial: r.Serial - 1, counts: r.Counts, extra: firstExtra, delay: rate.NewDelay(p.delay.Least())}
 	}
 	f := p.feed
 	if int32(r.Serial-f.serial) <= 0 {
@@ -142,7 +146,8 @@ func (s *Session) forgetFed(p *path) {
 func (s *Session) steerBy(p *path, r *steer.Report, sampled *fedPacket) {
 	f, u := p.feed, s.uplink(p.uplink)
 	since := func(count, last uint32) int { return min(max(int(int32(count-last)), 0), maxSteered) }
-	if extra := since(r.Counts.Extra, f.counts.Extra); extra > 0 {
+	if extra := min(since(r.Counts.Extra, f.counts.Extra), f.extra); extra > 0 {
+		f.extra -= extra
 		u.control.Resent(s.now, extra)
 	}
 	copies := float64(since(r.Counts.Copies, f.counts.Copies)) * (1 - u.control.Loss().Measured())
@@ -192,7 +197,9 @@ func (s *Session) steerByDelay(p *path, e rate.Stamp, arrival uint32) {
 	}
 	s.route.run.queue += (max(p.feed.delay.Queue-p.feed.delay.Noise, 0) - s.route.run.queue) / 16
 	if s.align(p, dated{e.At, arrival}) {
-		u.control.Queued(s.now, e, p.feed.delay.QueueOf(e.At, arrival))
+		// Whatever the relay says, the packet has not waited for longer than it has been gone.
+		gone := max(s.now-e.At-s.pipes.least*3/4, 0)
+		u.control.Queued(s.now, e, min(p.feed.delay.QueueOf(e.At, arrival), gone))
 	}
 }
 

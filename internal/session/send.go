@@ -217,6 +217,9 @@ func (s *Session) draftPayload(d *draft, usable []*path) *path {
 		c := usable[0].sender.choose(s, usable, payload{work: kind, lane: l, stream: next, haste: h, protect: protect})
 		p, protect, bulk = c.path, c.protect, c.bulk
 	}
+	if p != nil && p.steered() && h == rate.Urgent {
+		ahead = max(ahead, steeredLead)
+	}
 	if p == nil || !bulk && !follows && !s.pacedAhead(p, ahead) {
 		return nil
 	}

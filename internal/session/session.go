@@ -288,5 +288,8 @@ func (s *Session) tidy() {
 		if p.sent.Shrink() || p.sent.Len() > 2 {
 			s.tidySoon()
 		}
+		if p.feed != nil && p.feed.sent.Shrink() {
+			s.tidySoon()
+		}
 	}
 }

@@ -24,6 +24,8 @@ const (
 	repeatCost, debtPerRepeat, backlogPerRepeat = 2, 300 * time.Millisecond, 4
 	// A path is late once a packet that left behindBy later has arrived on another. One that stays so is avoided for slowFor.
 	behindBy, slowFor = 60 * time.Millisecond, 10 * time.Second
+	// A relay's resends are charged in lumps, once they have left. A short flight may pass so much of that debt.
+	steeredLead = 40 * time.Millisecond
 	// pairedTrain lengthens a train that is timed by TCP's acknowledgements, which come for every second segment.
 	pairedTrain = 4
 )

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"larchway.example/larchway/internal/base/steer"
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/lab/model"
 	"larchway.example/larchway/internal/lab/traffic"
@@ -81,5 +82,25 @@ func TestAProxysAcknowledgementsSteerNothing(t *testing.T) {
 	r, p := browseOnAPhone(t, "tcp-only,loss=0,tcp-proxy=cubic", nil)
 	if fetch, rate := r.Fetches.Percentile(0.95), p.Exit.Stats().SendRate; fetch > 600*time.Millisecond || r.Transfer < 10 || rate > 2.5e6 {
 		t.Errorf("fetches took %v beside %.1f Mbit/s, and the controller allows %.0f bytes a second", fetch, r.Transfer, rate)
+	}
+}
+
+func TestARelayThatLiesOfItsResendsDoesNotStallTheOthers(t *testing.T) {
+	t.Parallel()
+	w := testkit.Must(model.New("tcp-only,loss=3%", 1))
+	p := w.Connect(3)
+	download := p.Transfer(false)
+	w.Run(3 * time.Second)
+	lie := steer.Report{Serial: 1 << 30}
+	w.Every(10*time.Millisecond, 10*time.Second, func() {
+		lie.Serial++
+		lie.Counts.Extra += 1 << 20
+		p.Exit.HandleReport(p.Exit.Now(), 3, &lie)
+		p.Exit.Flush()
+	})
+	before := download.Read
+	w.Run(10 * time.Second)
+	if got := download.Read - before; got < 10e6 {
+		t.Errorf("%d bytes came in 10 s", got)
 	}
 }

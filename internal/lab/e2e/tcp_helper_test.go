@@ -41,6 +41,32 @@ func TestARelayAndAClientThatRunAsRootNeedNoTCPHelper(t *testing.T) {
 	o.check(o.judge("P1.whole").Err())
 }
 
+func TestExitsSteerTheCarriersOfALinkThatLosesNothingAndGoOnAfterAFailover(t *testing.T) {
+	t.Parallel()
+	config := testbed.Config{NetworkConfig: testbed.NetworkConfig{Seed: 1, Relays: 2}, Env: []string{usertcp.NoOwnHelper + "="}}
+	bed, client := bedtest.Start(t, "tcp-only,loss=0", config)
+	o := outing{t, bed, client, client.User()}
+	o.works(40 * time.Second)
+	stop := o.play(load.Mix{Fetches: 5, Downloads: 1})
+	o.awaitSteering(bed.Exits).Kill()
+	o.awaitSteering(bed.Exits)
+	stop()
+	o.check(o.judge("P1.whole").Err())
+}
+
+// awaitSteering returns one of the exits, once it has paced a thousand packets.
+func (o outing) awaitSteering(exits []*testbed.Node) *testbed.Node {
+	steering, found := regexp.MustCompile(`exit_steered_packets_total [0-9]{4}`), -1
+	testkit.Eventually(o.T, "an exit steers", func() bool {
+		found = slices.IndexFunc(exits, func(n *testbed.Node) bool {
+			metrics, err := n.Get(o.Context(), "/metrics")
+			return err == nil && steering.Match(metrics)
+		})
+		return found >= 0
+	})
+	return exits[found]
+}
+
 // awaitAdoptions returns the relays that have taken their carriers from the kernel, once there are n.
 func (o outing) awaitAdoptions(n int) (relays []*testbed.Node) {
 	adopted := regexp.MustCompile(`shared_used\{table="user_space_tcp"\} 1`)

@@ -43,6 +43,7 @@ type fates struct {
 	acked     []*flight           // by the acknowledgement in hand
 	back      backQueue
 	delay     time.Duration // the latest round trip, less the queue on the way back
+	sampled   bool          // the first acknowledgement is reported even if it tells nothing, since a queue may stand by the next
 	timed     timedFlight   // by the previous acknowledgement
 	serial    uint32
 }
@@ -154,13 +155,14 @@ func (m *machine) time(now time.Duration, in *segment, f *flight, bytes int) {
 	if least == most && latest == f.leftAt {
 		t.timeTrain(f, now-back, bytes)
 	}
-	if least < most && least <= t.delay && t.delay <= most {
+	if t.sampled && least < most && least <= t.delay && t.delay <= most {
 		return
 	}
 	t.delay = min(max(t.delay, least), most)
 	if r := &f.account.report; f.named {
 		r.Sample = steer.Sample{Number: f.number, Trip: steer.MicrosOf(t.delay + back), Arrival: steer.MicrosOf(f.writtenAt + t.delay)}
 		r.Flags |= steer.HasSample
+		t.sampled = true
 	}
 }
 

@@ -107,8 +107,8 @@ type sender struct {
 
 func newSender(s state) sender {
 	return sender{
-		echoedAt: never,
-		base:     s.SendNext, scale: s.SendScale, mss: s.MSS, edgeOfPeer: int64(s.SendWindow),
+		echoedAt: never, fates: fates{delay: s.MinRTT},
+		base: s.SendNext, scale: s.SendScale, mss: s.MSS, edgeOfPeer: int64(s.SendWindow),
 		credit: 2 * s.MSS, smoothed: s.RTT, margin: s.RTT / 8, info: Info{RTT: s.MinRTT, MinRTT: s.MinRTT},
 		rate: burst * float64(s.MSS) / max(s.RTT, time.Millisecond).Seconds(), sendAt: never,
 	}
@@ -279,6 +279,8 @@ func (s *sender) nextSegment(now, heardAt time.Duration) (offset int64, data []b
 	}
 	if s.byTime.Len() == 0 && s.unsent() == 0 && !s.closing {
 		s.byTime.Shrink()
+		s.marks.Shrink()
+		s.fates.unjudged.Shrink()
 		s.planned = ring.Queue[repeat]{}
 		return 0, nil, false, false
 	}

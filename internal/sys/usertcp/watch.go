@@ -10,16 +10,14 @@ import (
 type watcher struct {
 	tell    func(owner uint32, report []byte) // nil if nobody watches
 	labels  []Label                           // for the next write
-	timer   *time.Timer
-	timerAt time.Duration
+	timerAt time.Duration                     // when a timer will next hand reports over, if that is still to come
 }
 
 // Watch has tell called with each encoded [steer.Report], from any goroutine and with no lock held.
 func (c *Conn) Watch(tell func(owner uint32, report []byte)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.watcher = watcher{tell: tell, timerAt: never}
-	c.watcher.timer = time.AfterFunc(never, c.report)
+	c.watcher.tell = tell
 }
 
 // Label describes the messages of the next Write, which must follow before the list is changed.
@@ -42,9 +40,9 @@ func (c *Conn) report() {
 	tell := w.tell
 	if tell != nil && c.m.err == nil {
 		next := c.m.report(now, func(owner uint32, r *steer.Report) { due = append(due, told{owner, r.Append(make([]byte, 0, 128))}) })
-		if next != w.timerAt {
+		if next != never && (now >= w.timerAt || next < w.timerAt) {
 			w.timerAt = next
-			w.timer.Reset(next - now)
+			time.AfterFunc(next-now, c.report)
 		}
 	}
 	c.mu.Unlock()
