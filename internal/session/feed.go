@@ -64,6 +64,12 @@ func (p *path) fed(number uint64) *fedPacket {
 	return nil
 }
 
+// unreported says that p's relay has long owed a report. It may have gone back to a release that drops packets with a care.
+func (s *Session) unreported(p *path) bool {
+	oldest := p.fed(p.feed.through)
+	return oldest != nil && s.now > max(oldest.At, p.feed.heardAt)+reportSilence
+}
+
 // unwrap returns the latest number of p that ends in those bits.
 func (p *path) unwrap(low uint32) uint64 { return p.next - 1 - uint64(uint32(p.next-1)-low) }
 

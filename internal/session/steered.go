@@ -69,6 +69,8 @@ func (s *Session) continuesSteered(p *path) bool {
 // care returns how p's relay should send a packet.
 func (s *Session) care(p *path, d *draft) steer.Care {
 	switch {
+	case s.unreported(p):
+		return steer.Governed // which every relay takes; its receipt will end the feed
 	case p.proxied():
 		return steer.Plain
 	case !p.steered() || !s.turns.ordered || s.allFreeze:

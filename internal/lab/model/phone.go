@@ -104,6 +104,9 @@ func (c *direct) send(dir middlebox.Dir, p session.Packet, deliver func()) {
 		s.messages = append(s.messages, &message{end - size, end, size, deliver})
 		s.flush.wake(w, w.Now, func() { c.flush(dir) })
 	}
+	if w.EarlierRelays && p.Care != steer.Governed {
+		return
+	}
 	if dir == middlebox.Up {
 		write()
 	} else if w.TrunkLoss == 0 || w.Random.Float64() >= w.TrunkLoss {
@@ -151,7 +154,7 @@ func (c *direct) report() {
 // tell sends a relay's report over the trunk.
 func (p *Pair) tell(id session.PathID, r *steer.Report) {
 	w, exit, encoded := p.w, p.Exit, r.Append(nil)
-	if w.TrunkLoss > 0 && w.Random.Float64() < w.TrunkLoss {
+	if w.EarlierRelays || w.TrunkLoss > 0 && w.Random.Float64() < w.TrunkLoss {
 		return
 	}
 	w.After(w.trunkDelay(), func() {

@@ -35,6 +35,8 @@ type World struct {
 	// TrunkTrip is the round trip between a phone's relays and its exit. TrunkLoss is the share of the exit's packets, and of the reports on them, that is lost there.
 	TrunkTrip time.Duration
 	TrunkLoss float64
+	// EarlierRelays has a phone's relays act as those of the fourth release, which send no report and drop a packet that has a care.
+	EarlierRelays bool
 
 	policy      middlebox.Policy
 	proxy       neighbour.Algorithm
