@@ -47,10 +47,13 @@ func TestExitsSteerTheCarriersOfALinkThatLosesNothingAndGoOnAfterAFailover(t *te
 	bed, client := bedtest.Start(t, "tcp-only,loss=0", config)
 	o := outing{t, bed, client, client.User()}
 	o.works(40 * time.Second)
-	stop := o.play(load.Mix{Fetches: 5, Downloads: 1})
-	o.awaitSteering(bed.Exits).Kill()
-	o.awaitSteering(bed.Exits)
-	stop()
+	download := func() (steering *testbed.Node) {
+		defer o.play(load.Mix{Downloads: 1})()
+		return o.awaitSteering(bed.Exits)
+	}
+	download().Kill()
+	o.works(20 * time.Second)
+	download()
 	o.check(o.judge("P1.whole").Err())
 }
 
