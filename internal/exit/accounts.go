@@ -26,7 +26,4 @@ func (s *live) countOpen(now session.Time) { s.exit.accounts.CountOpen(now, s.us
 func (s *live) policed(now session.Time) bool { return s.exit.accounts.Policed(now, s.use) }
 
 // countSockets notes n more sockets of the session, or fewer if n is negative.
-func (s *live) countSockets(n int64) {
-	s.exit.accounts.Sockets.Charge(s.holder(), n)
-	s.core.AllowFurtherStreams(s.charged)
-}
+func (s *live) countSockets(n int64) { s.exit.accounts.Sockets.Charge(s.holder(), n) }

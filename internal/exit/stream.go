@@ -92,6 +92,7 @@ func (s *live) openStream(now session.Time, core *session.Stream) {
 	default:
 		st.cost = streamCost
 		s.charged++
+		s.core.AllowFurtherStreams(s.charged)
 		core.SetFloors(narrowSend, narrowReceive)
 		s.countSockets(1)
 		x.memory.chargeSockets(1, egress.TCPCost, egress.TCPKernelCost)
@@ -199,6 +200,7 @@ func (st *stream) release() {
 		st.cover(0)
 		s.exit.memory.floors.Add(emptyCost - streamCost)
 		st.cost, s.charged = emptyCost, s.charged-1
+		s.core.AllowFurtherStreams(s.charged)
 	}
 }
 
