@@ -52,11 +52,26 @@ func (p proxy) filled(protocol string, u authority.User) proxy {
 	}
 }
 
+// A tagList names inbounds. A bot may also give them whole, as it has read them from the API.
+type tagList []string
+
+func (l *tagList) UnmarshalJSON(text []byte) error {
+	var whole []struct{ Tag string }
+	if json.Unmarshal(text, &whole) != nil {
+		return json.Unmarshal(text, (*[]string)(l))
+	}
+	*l = tagList{}
+	for _, inbound := range whole {
+		*l = append(*l, inbound.Tag)
+	}
+	return nil
+}
+
 // A choice is the proxies and inbounds that an account has been given.
 type choice struct {
 	Proxies map[string]proxy `json:"p,omitempty"`
 	// Inbounds lacks a protocol that has the listed one.
-	Inbounds map[string][]string `json:"i,omitempty"`
+	Inbounds map[string]tagList `json:"i,omitempty"`
 	// Link is the account's when its ids and passwords were given. They end with it.
 	Link []byte `json:"l,omitempty"`
 }
@@ -131,7 +146,7 @@ func (c *change) chooseFirst(u authority.User) {
 	if len(c.Proxies) == 0 {
 		return
 	}
-	ch := choice{Proxies: c.Proxies, Inbounds: map[string][]string{}, Link: linkOf(u)}
+	ch := choice{Proxies: c.Proxies, Inbounds: map[string]tagList{}, Link: linkOf(u)}
 	for protocol := range c.Proxies {
 		if tags := c.Inbounds[protocol]; len(tags) > 0 {
 			ch.Inbounds[protocol] = tags
@@ -148,7 +163,7 @@ func (c *change) chooseAgain(u authority.User, d details) (err error) {
 		return nil
 	}
 	old := choiceOf(d, u)
-	next := choice{Proxies: old.Proxies, Inbounds: map[string][]string{}, Link: old.Link}
+	next := choice{Proxies: old.Proxies, Inbounds: map[string]tagList{}, Link: old.Link}
 	if len(c.Proxies) > 0 {
 		next.Link = linkOf(u)
 		if next.Proxies, err = old.replacedBy(c.Proxies, u); err != nil {

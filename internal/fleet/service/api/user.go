@@ -211,9 +211,9 @@ type change struct {
 
 	NextPlan map[string]any `json:"next_plan"`
 
-	Proxies   map[string]proxy    `json:"proxies"`
-	Inbounds  map[string][]string `json:"inbounds"`
-	protocols string              // what those two make of the account's; empty if they change nothing
+	Proxies   map[string]proxy   `json:"proxies"`
+	Inbounds  map[string]tagList `json:"inbounds"`
+	protocols string             // what those two make of the account's; empty if they change nothing
 
 	// These two are only for a new account.
 	AutoDeleteDays *float64 `json:"auto_delete_in_days"`
