@@ -19,6 +19,9 @@ const (
 	loneDial = 30 * time.Second
 	// leastTrial lets the advice reach a client, and that client's dial reach the relay.
 	leastTrial = 2 * time.Second
+	// mostKeptWaiting is how many users may be cut off for a whole trial because none of them has a dial.
+	// A larger crowd's wait costs more than the spare address that a wrong move does.
+	mostKeptWaiting = 16
 )
 
 // A udpPort is what a relay knows of whether its UDP port is open.
@@ -57,7 +60,8 @@ func (p *udpPort) explains(now time.Duration, kind carrier.Kind, lost, tls *cell
 		return lost.excused // the port is open, at least by now
 	}
 	p.suspected = true
-	p.triers += min(lost.complaints.count(), lost.census.settled)
+	complaints := lost.complaints.count()
+	p.triers += max(min(complaints, lost.census.settled), complaints-mostKeptWaiting)
 	neverOpen := !p.joined[kind] && p.joined[carrier.TLS]
 	if neverOpen || tls.heardAt > lost.blockedAt {
 		p.closed = true

@@ -89,6 +89,13 @@ func TestABurnWaitsForDialsOverTCPTheLessTheMoreUsersItHits(t *testing.T) {
 	}
 }
 
+func TestACrowdOfNewClientsDoesNotWaitOutATrial(t *testing.T) {
+	c := loseUDP(t, 40, 10*time.Second)
+	if took := c.burnsAfter(trialTime); took > 5*time.Second {
+		t.Errorf("the burn took %v", took)
+	}
+}
+
 func TestABurnDoesNotWaitOnceTCPHasFailed(t *testing.T) {
 	c := loseUDP(t, 12, 10*time.Second)
 	c.complain(here, carrier.TLS, minComplaints)

@@ -25,7 +25,7 @@ At first the trial was only for a port that had never been open, since it would 
 | Any client, on any network, is heard over UDP | Burned, at once. The port is open. |
 | That network complains of tls too | Burned, at once. This is so wherever busy users have tls carriers. |
 | That network is heard over TCP | The port is closed, until somebody is heard over UDP again. |
-| None of these | Burned after 2 s + 30 s / n, where n clients have complained and have carriers older than a minute. With none, after 55 s. |
+| None of these | Burned after 2 s + 30 s / n, where n clients have complained and have carriers older than a minute. With none, after 55 s. If that is more, n is the number who have complained, less 16 |
 
 The times come from the simulator. These are the seconds from the advice to the client's join over TCP, in 24 seeds each:
 
@@ -52,6 +52,9 @@ With real processes, five relays and eight browsing clients that all used quic, 
 A dial whose TCP handshake passes and whose TLS handshake stalls brings no complaint, so the trial then runs to its end. That is so in `TestABurnedRelayMovesByItself`, whose one client has just started and is on the new address after 62 s.
 A censor that blocks only UDP at one address, for all its users, no longer makes the relay move. The relay cannot tell that from a closed port, and serves on over TCP.
 
-**What is left.** If no client dials in time, as those of the fourth release never do, the relay still spends one spare.
+That first design failed `TestSiege`, whose 40 clients are all new: the burned relay served nobody again within the run's 20 s. A crowd's wait costs more than a spare address, so the long trial is now only for up to 16 users.
+That number is a judgement, and no measurement chose it.
+
+**What is left.** A larger crowd of clients that are all in their first minute can make the relay spend one spare on a closed port. If no client dials in time, as those of the fourth release never do, the relay still spends one spare.
 
 **Tests.** `port_test.go` in `internal/advice`, `TestAClosedUDPPortIsNoBurn` and `TestAClientWithOneOtherRelayTriesTCPToo`. Two older tests wanted a burn from complaints about quic alone, which is all that a closed port causes. Their clients now fail over TCP as well.
