@@ -101,6 +101,9 @@ func (r *setupRun) run(cmd *cobra.Command, args []string) (err error) {
 		return err
 	}
 	defer r.server.Close()
+	if err := r.server.CheckNoHop(); err != nil {
+		return err
+	}
 	r.accountsOnly = r.accountsOnly || r.server.HasOnlyAccounts()
 	program, err := r.programToInstall()
 	if err == nil {
@@ -248,8 +251,11 @@ func (r *setupRun) recognise(cmd *cobra.Command, a *authority.Authority) error {
 	if err := r.server.Recover(a, r.kitDir()); err != nil {
 		return err
 	}
-	if err := r.server.CheckAccounts(a); err != nil || r.accountsOnly {
+	if err := r.server.CheckAccounts(a); err != nil {
 		return err
+	}
+	if r.accountsOnly {
+		return a.CheckMirrorAddr(r.server.Addr)
 	}
 	r.server.KeepChoice(a)
 	return r.server.ChooseExitAddr(cmd.Context(), a, r.exitAddr)

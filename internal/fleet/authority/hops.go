@@ -74,6 +74,47 @@ func (n *Node) checkApartFrom(other *Node) error {
 	return nil
 }
 
+// checkNoMirrorAt reports why a mirror cannot have an address, if n is a gate or an inner relay.
+// Every link names the mirrors, and a hop must learn of none.
+func (n *Node) checkNoMirrorAt(ip netip.Addr) error {
+	if n.IsGate() && slices.Contains(n.knownAddrs(), ip) {
+		return fmt.Errorf("%q serves a hop, and so cannot share the address %s with a mirror or the accounts service", n.Name, ip)
+	}
+	if slices.ContainsFunc(n.HopAddrs, func(addr netip.AddrPort) bool { return addr.Addr() == ip }) {
+		return fmt.Errorf("the hop %q cannot share the address %s with a mirror or the accounts service, which every link names", n.Hop, ip)
+	}
+	return nil
+}
+
+// CheckMirrorAddr reports why a mirror, or the pages, cannot be at an address.
+func (a *Authority) CheckMirrorAddr(ip netip.Addr) error {
+	for _, n := range a.InService() {
+		if err := n.checkNoMirrorAt(ip); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkApartFromMirrors is CheckMirrorAddr for a node that comes after them.
+func (a *Authority) checkApartFromMirrors(n *Node) error {
+	err := n.checkNoMirrorAt(a.pages.Host.Addr.Addr())
+	for _, m := range a.mirrors {
+		err = cmp.Or(err, n.checkNoMirrorAt(m.Addr.Addr()))
+	}
+	return err
+}
+
+// SetMirrors is the Registrar's, and also refuses a new mirror at the address of a hop or a gate.
+func (a *Authority) SetMirrors(mirrors []fleet.Mirror) error {
+	for _, m := range mirrors {
+		if err := a.CheckMirrorAddr(m.Addr.Addr()); err != nil && !slices.Contains(a.mirrors, m) {
+			return err
+		}
+	}
+	return a.Registrar.SetMirrors(mirrors)
+}
+
 // knownAddrs returns all that the node's machine is known to have, be they spare.
 func (n *Node) knownAddrs() []netip.Addr {
 	addrs := slices.Clone(n.MachineAddrs())

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/netip"
 	"reflect"
+	"strings"
 	"testing"
 
 	"larchway.example/larchway/internal/base/testkit"
@@ -53,6 +54,30 @@ func TestOnlyTheChosenLinksNameAHop(t *testing.T) {
 		if isHop := pool == "hop:h1"; (len(invite.Mirrors) == 0) != isHop {
 			t.Errorf("the pool %q is told of the mirrors %v", pool, invite.Mirrors)
 		}
+	}
+}
+
+func TestNoMirrorSharesTheAddressOfAHopOrAGate(t *testing.T) {
+	a := withHop(t)
+	at := func(ip string) fleet.Mirror {
+		return fleet.Mirror{URL: "https://" + ip + "/", Addr: netip.MustParseAddrPort(ip + ":443")}
+	}
+	refused := func(what string, err error) {
+		if err == nil || !strings.Contains(err.Error(), "with a mirror") {
+			t.Errorf("%s: %v", what, err)
+		}
+	}
+	for _, ip := range []string{"203.0.113.1", "192.0.2.3"} {
+		refused("a mirror at "+ip, a.SetMirrors([]fleet.Mirror{at(ip)}))
+		refused("pages at "+ip, a.SetPages(Pages{Host: at(ip)}))
+	}
+	testkit.Check(t, a.SetMirrors([]fleet.Mirror{at("198.51.100.1")}))
+	testkit.Check(t, a.SetPages(Pages{Host: at("198.51.100.2")}))
+	for _, ip := range []string{"198.51.100.1", "198.51.100.2"} {
+		_, err := a.AddNode(gateAt("g2", ip+":443"), "")
+		refused("a gate at "+ip, err)
+		_, err = a.AddNode(innerAt("i2", "192.0.2.5:443", ip+":9443"), "")
+		refused("a hop at "+ip, err)
 	}
 }
 

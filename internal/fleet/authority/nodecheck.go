@@ -31,7 +31,7 @@ func (a *Authority) checkNode(n *Node) error {
 	if n.State == fleet.Retired {
 		return nil // wherever a seized relay has moved, it can be retired
 	}
-	if err := cmp.Or(n.checkHopRole(), a.checkSpares(n)); err != nil {
+	if err := cmp.Or(n.checkHopRole(), a.checkApartFromMirrors(n), a.checkSpares(n)); err != nil {
 		return err
 	}
 	first, last := n.ports()

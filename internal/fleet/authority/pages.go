@@ -85,6 +85,9 @@ func (a *Registrar) Pages() Pages { return a.pages }
 
 // SetPages replaces those settings. Once there is a host, the log has every account's token, so that a delegated key can serve its link.
 func (a *Authority) SetPages(p Pages) error {
+	if err := a.CheckMirrorAddr(p.Host.Addr.Addr()); err != nil && p.Host != a.pages.Host {
+		return err
+	}
 	if err := p.Validate(); err != nil {
 		return err
 	}

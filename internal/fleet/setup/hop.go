@@ -48,6 +48,9 @@ func (s *Server) CheckHop(h Hop) error {
 	if s.HasNodes() || s.facts["network"] != nil {
 		return errors.New("the server has had nodes, whose files name the exits. A hop needs a server of its own")
 	}
+	if s.HasAccounts() {
+		return errors.New("the server has had the accounts service, whose key names the exits. A hop needs a server of its own")
+	}
 	for _, port := range h.Ports {
 		if s.facts.has("port", port) {
 			return fmt.Errorf("another program on the server has port %s: stop it, or change the inner relay's --hop-addr", port)
@@ -61,6 +64,14 @@ func (s *Server) CheckHop(h Hop) error {
 		}
 	}
 	return fmt.Errorf("users are sent to %v, and this server is at %s. Give its public address with --addr, or change the inner relay's --hop-addr", h.Inner[0].HopAddrs, s.Addr)
+}
+
+// CheckNoHop fails if a hop has been put on the server, under whichever of its addresses.
+func (s *Server) CheckNoHop() error {
+	if s.facts["hop"] != nil {
+		return errors.New(`the server has a hop, which can be seized, and so gets no node and no accounts service. To mend or upgrade the hop, run "larchway setup hop"`)
+	}
+	return nil
 }
 
 // startHop keeps the operator's own lines in hop.env. It restarts a hop only if something has changed, since that cuts its users' connections.

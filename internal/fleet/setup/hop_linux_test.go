@@ -31,6 +31,9 @@ func TestSetupInstallsAHopThatLearnsOnlyItsGates(t *testing.T) {
 	w.refuses("hop ada@"+inner+" --name h1", "users are sent to")
 	w.setUp("ada@" + inner + " --relay-only")
 
+	w.refuses("ada@"+hop+" --accounts-only", "which every link names")
+	w.refuses("ada@"+gate+" --accounts-only", "serves a hop")
+
 	var pids []string
 	for range 2 {
 		if out, said := w.setUp("hop ada@" + hop + " --name h1"); out != "" || !strings.Contains(said, "logged in to i1 through the hop") {
@@ -41,6 +44,13 @@ func TestSetupInstallsAHopThatLearnsOnlyItsGates(t *testing.T) {
 	if pids[0] != pids[1] {
 		t.Error("a second run restarted the hop")
 	}
+	for _, flags := range []string{"--accounts-only", "--addr 11.22.4.3", "--net " + net + "2"} {
+		w.refuses("ada@"+hop+" "+flags, "the server has a hop")
+	}
+	w.addServer(5, false)
+	w.setUp("ada@11.22.5.2 --accounts-only")
+	w.refuses("hop ada@11.22.5.2 --name h1", "has had the accounts service")
+
 	w.connect(operate("user add " + net + " --name ada --pool friends"))
 	if from := w.fetch(); from != first {
 		t.Errorf("the site saw %q", from)

@@ -29,6 +29,7 @@ ss -Hlntup | while read -r _ _ _ _ addr rest; do case $rest in *'"larchway"'*) e
 for file in /etc/larchway/*.toml; do [ ! -e "$file" ] || echo node "$(basename "$file" .toml)"; done
 for file in /usr/lib/systemd/system/larchway-*; do echo unit "${file##*/}"; done
 for file in /etc/larchway/kit-*; do [ ! -e "$file" ] || echo network "${file##*-}"; done
+[ ! -e /etc/larchway/hop.invite ] || echo hop yes
 [ ! -e /etc/larchway/accounts.env ] || sed -n -e 's/^#.* for network /accounts /p' -e 's/^API_FLAGS=.*--listen[ =]\([^ "]*\).*/accounts-api \1/p' /etc/larchway/accounts.env
 `
 
