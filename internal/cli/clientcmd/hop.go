@@ -49,12 +49,13 @@ Whoever owns or rents this machine can be identified. Read docs/hop.md first.`,
 // parsePublicPort takes a port alone for one on every address.
 func parsePublicPort(text string) (netip.AddrPort, error) {
 	text = strings.TrimSpace(text)
+	full := text
 	if !strings.Contains(text, ":") {
-		text = ":" + text
+		full = ":" + text
 	}
-	addr, err := daemon.ParseLocal(text)
+	addr, err := daemon.ParseLocal(full)
 	if err != nil || addr.Port() == 0 {
-		return addr, fmt.Errorf("%q is not a port such as 443, or an address and port such as 192.0.2.1:443", strings.TrimPrefix(text, ":"))
+		return addr, fmt.Errorf("%q is not a port such as 443, or an address and port such as 192.0.2.1:443", text)
 	}
 	return addr, nil
 }

@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"strconv"
 	"strings"
 	"time"
 
 	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/visits"
 	"larchway.example/larchway/internal/front"
 	"larchway.example/larchway/internal/front/core"
 )
@@ -76,5 +76,5 @@ func (a Address) SendInvite(ctx context.Context, text string) error {
 		return nil
 	}
 	why, _ := io.ReadAll(io.LimitReader(resp.Body, 512))
-	return errors.New(strings.Trim(strconv.Quote(strings.TrimSpace(string(why))), `"`))
+	return errors.New(visits.Printable(strings.TrimSpace(string(why))))
 }
