@@ -52,6 +52,20 @@ So quic is offered only with `--hop-udp`, and the hop opens no UDP port without 
 A third port gained nothing: fetch p99 was 649 ms, against 576 ms with two, in one run each. With twenty users it was 886 ms, and the hop sent 5.6 bytes across the border for each that they sent it.
 Their receipts and pings are tiny flights, and probably each gets a short flight's repair. That is the first thing to look at for more users.
 
+## Two ways round the checks
+
+The checks of addresses knew only nodes. `setup --accounts-only` on the hop's server passed them all, left a delegated key there, and made the hop the mirror of every link in every pool.
+Now the folder keeps mirrors and pages off the addresses of hops and gates, whichever comes first. The folder knows only the addresses that users dial, so `setup` also refuses any server on which it finds a hop's link.
+
+`--leave-by` binds the hop's sockets, but the kernel's answers for a closed socket follow the routes alone. With the domestic line preferred, six restarts and two losses of the dish sent 57 ICMP errors and one reset
+by that line, each from the dish's address to a gate's. The first test had only cut the dish, and so nothing came in to be answered.
+
+| Option | Result |
+|---|---|
+| Keep closed sockets' ports open, as a client with two uplinks does | Not built. It cannot cover a crash or a restart. |
+| Have the hop add a routing rule | Not built. It would need `CAP_NET_ADMIN` in the process that strangers reach. |
+| **Give the domestic line a table of its own, and refuse to start where answers would go astray** | Chosen. After a restart under load, no packet for a gate left by that line. |
+
 ## What went wrong in measuring
 
 The first load for 50 users came to 18 Mbit/s, on a link that carries 14 after its loss. It is now 0.2 Mbit/s each, on a border of 100 Mbit/s.

@@ -4,6 +4,7 @@
 package hop
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,7 +50,7 @@ func Open(ctx context.Context, config Config, session *client.Config) (*Hop, err
 		return nil, err
 	}
 	if config.LeaveBy != "" {
-		if err := checkInterface(config.LeaveBy); err != nil {
+		if err := cmp.Or(checkInterface(config.LeaveBy), checkReplies(config.LeaveBy)); err != nil {
 			return nil, fmt.Errorf("--leave-by: %w", err)
 		}
 		session.Control = keepTo(config.LeaveBy)
@@ -75,6 +76,9 @@ func Open(ctx context.Context, config Config, session *client.Config) (*Hop, err
 
 // CheckInvite refuses a person's link, which would tell whoever seizes the hop of the exits and of other relays.
 func CheckInvite(link string) error {
+	if pasted, _ := fleet.ParsePasted(link); pasted.Address != nil {
+		return errors.New(`a short address names a server that a hop must not know: give the link that "larchway user invite" prints`)
+	}
 	invite, err := fleet.ParseInvite(link)
 	if err == nil && !invite.Account.IsHop() {
 		return errors.New(`this link is not a hop's, and must not be kept on one: issue one with "larchway user add --pool hop:NAME"`)

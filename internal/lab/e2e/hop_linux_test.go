@@ -165,23 +165,48 @@ func TestAHopsAccountReachesNothingButItsInnerRelay(t *testing.T) {
 	testkit.Check(t, bed.Hop.Ready(t.Context()))
 	for _, command := range [][]string{{"hop", "--port", "9443", "--state", t.TempDir()}, {"relink", "--state", bed.Hop.StateDir}} {
 		_, err := bed.Hop.Host.Output(t.Context(), bed.Hop.Binary, append(command, strings.TrimSpace(string(must(os.ReadFile(personsLink)))))...)
-		if err == nil || !strings.Contains(err.Error(), "not a hop's") {
+		if err == nil || !strings.Contains(err.Error(), "not a hop's") || !strings.Contains(err.Error(), `"larchway user add --pool hop:NAME"`) {
 			t.Errorf("%s with a person's link: %v", command[0], err)
 		}
 	}
 }
 
 // sentOn returns how many bytes a node's host has sent on an interface.
-func sentOn(n *testbed.Node, device string) int {
+func sentOn(n *testbed.Node, device string) int { return counterOf(n, device, 8) }
+
+func receivedOn(n *testbed.Node, device string) int { return counterOf(n, device, 0) }
+
+func counterOf(n *testbed.Node, device string, column int) int {
 	_, counters, _ := strings.Cut(string(must(os.ReadFile(fmt.Sprintf("/proc/%d/net/dev", n.Process.PID)))), device+":")
-	return must(strconv.Atoi(strings.Fields(counters)[8]))
+	return must(strconv.Atoi(strings.Fields(counters)[column]))
+}
+
+// routeBySource has the kernel's own packets from an interface's address leave by that interface.
+func routeBySource(t *testing.T, h *testbed.Host, device string, addr netip.Addr) {
+	route := must(h.Output(t.Context(), "ip", "route", "show", "default", "dev", device))
+	testkit.Check(t, h.Namespace().IP("route add %s dev %s table 100\nrule add from %s lookup 100", strings.TrimSpace(string(route)), device, addr))
+}
+
+func TestAHopDoesNotStartWhereItsKernelWouldAnswerGatesByTheOtherLine(t *testing.T) {
+	bed := fleetWithHop(t)
+	must(bed.AddUplink(bed.Hop.Host, ""))
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	link := strings.TrimSpace(string(must(os.ReadFile(bed.Hop.File))))
+	_, err := bed.Hop.Host.Output(ctx, bed.Hop.Binary, "hop", link, "--port", "9443", "--state", t.TempDir(), "--leave-by", testbed.SecondDevice)
+	if err == nil || !strings.Contains(err.Error(), "by another interface") {
+		t.Errorf("it ended with: %v", err)
+	}
 }
 
 func TestAHopTakesUsersOnOneUplinkAndLeavesByAnother(t *testing.T) {
 	for leaveBy, unused := range map[string]string{"eth0": testbed.SecondDevice, testbed.SecondDevice: "eth0"} {
 		t.Run(leaveBy, func(t *testing.T) {
 			bed := fleetWithHop(t, "--users-on", testbed.DomesticDevice, "--leave-by", leaveBy)
-			must(bed.AddUplink(bed.Hop.Host, ""))
+			second := must(bed.AddUplink(bed.Hop.Host, ""))
+			if leaveBy == testbed.SecondDevice {
+				routeBySource(t, bed.Hop.Host, leaveBy, second)
+			}
 			// Users are then somewhere on the internet, and the machine would rather answer them by eth0.
 			testkit.Check(t, bed.Hop.Host.Namespace().IP("route flush dev %[1]s\nroute add default dev %[1]s metric 500", testbed.DomesticDevice))
 			serveBothKinds(t, bed)

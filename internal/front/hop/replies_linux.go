@@ -1,0 +1,50 @@
+package hop
+
+import (
+	"fmt"
+	"net"
+
+	"github.com/vishvananda/netlink"
+)
+
+// These addresses are for documentation, so only a default route leads to them. Nothing is sent there.
+var anywhere4, anywhere6 = net.ParseIP("203.0.113.255"), net.ParseIP("2001:db8::1")
+
+// checkReplies fails if the kernel would answer a gate by another interface than this one. Its resets and ICMP errors
+// for a closed socket follow only the routes, and would show the domestic line both the gate's address and the dish's.
+func checkReplies(name string) error {
+	link, err := netlink.LinkByName(name)
+	if err != nil {
+		return err
+	}
+	sources, err := sourcesOf(link)
+	if err != nil {
+		return err
+	}
+	for _, source := range sources {
+		to := anywhere4
+		if source != nil && source.To4() == nil {
+			to = anywhere6
+		}
+		routes, _ := netlink.RouteGetWithOptions(to, &netlink.RouteGetOptions{SrcAddr: source}) // with no route, nothing is sent
+		if len(routes) > 0 && routes[0].LinkIndex != link.Attrs().Index {
+			return fmt.Errorf("the machine would answer some of the gates' packets by another interface than %s, which gives both addresses away. "+
+				"Put the other line's default route in a table of its own, as docs/hop.md shows", name)
+		}
+	}
+	return nil
+}
+
+// sourcesOf returns the addresses from which a link reaches the world. If it has none yet, nil stands for the one that it will get.
+func sourcesOf(link netlink.Link) (sources []net.IP, err error) {
+	addrs, err := netlink.AddrList(link, netlink.FAMILY_ALL)
+	for _, addr := range addrs {
+		if addr.IP.IsGlobalUnicast() {
+			sources = append(sources, addr.IP)
+		}
+	}
+	if sources == nil {
+		sources = []net.IP{nil}
+	}
+	return sources, err
+}
