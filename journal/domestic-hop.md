@@ -66,6 +66,17 @@ by that line, each from the dish's address to a gate's. The first test had only 
 | Have the hop add a routing rule | Not built. It would need `CAP_NET_ADMIN` in the process that strangers reach. |
 | **Give the domestic line a table of its own, and refuse to start where answers would go astray** | Chosen. After a restart under load, no packet for a gate left by that line. |
 
+## A second measurement
+
+These runs came after tls carriers had changed, on three cores that several runs shared and of which the host took about a fifth.
+
+- One user's fetch p99 was 601 and 705 ms, with medians of 357 and 367 ms. So the median alone is near the target for the p99.
+- With the gates in use blocked, the download stalled for 2.5, 2.7, 3.5, 3.6, 3.6 and 4.5 s. The hop dialled within 0.1 s of abandoning its carriers each time, and that one handshake took 0.3 to 1.6 s at 30% loss.
+  A carrier that is already open to a fifth gate would save that, but a session holds four.
+- One further run, on crowded cores, lost 14 requests, and its events were not kept. The block comes in the hop's first minute, so an unanswered fifth dial would explain it. That is a guess.
+- Five users made the hop send 6.2 bytes abroad for each that it received from them, in packets of 326 bytes on average. That counts its receipts for their downloads, and was 22% of what was sent to it from abroad.
+- Nine users who wanted 1.8 Mbit/s of a clean border of 1.2 had a median fetch of 11 s. Refusing newcomers' connections is not enough, since users who are already connected cause that, and a refused client spends its dials.
+
 ## What went wrong in measuring
 
 The first load for 50 users came to 18 Mbit/s, on a link that carries 14 after its loss. It is now 0.2 Mbit/s each, on a border of 100 Mbit/s.

@@ -229,4 +229,10 @@ func TestUsersOutlastTheBlockingOfAHopsGates(t *testing.T) {
 	result := must(domestic.Run(t.Context(), c))
 	testkit.Check(t, result.Err())
 	t.Logf("the longest fetch took %v", result.Waits[load.Fetch].Max)
+	switch stall := time.Duration(result.Download.LongestStall); {
+	case stall > load.DefaultTimeout:
+		t.Errorf("the download stalled for %v", stall)
+	case stall > 3*time.Second:
+		testkit.KnownFailure(t, "a hop can take over 3 s to replace blocked gates", fmt.Sprint("a stall of ", stall))
+	}
 }
