@@ -107,7 +107,9 @@ func (q *schedule) first() int {
 	if st, class := q.nextByUser(); st != nil {
 		return class
 	}
-	if q.turn%2 == 1 && q.classes[0].Len() == 0 {
+	// On Ordered paths that crawl every stream waits long, and what is sent holds up all that follows.
+	allWait := q.ordered && q.crawling
+	if q.turn%2 == 1 && q.classes[0].Len() == 0 && !allWait {
 		if class, ok := q.starved(); ok {
 			return class
 		}
