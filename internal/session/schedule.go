@@ -107,9 +107,8 @@ func (q *schedule) first() int {
 	if st, class := q.nextByUser(); st != nil {
 		return class
 	}
-	// On Ordered paths that crawl every stream waits long, and what is sent holds up all that follows.
-	allWait := q.ordered && q.crawling
-	if q.turn%2 == 1 && q.classes[0].Len() == 0 && !allWait {
+	// On governed paths the later classes have more turns anyway, and what they send holds up all that follows.
+	if q.turn%2 == 1 && q.classes[0].Len() == 0 && !q.governed() {
 		if class, ok := q.starved(); ok {
 			return class
 		}

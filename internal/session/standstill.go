@@ -7,6 +7,9 @@ import (
 	"larchway.example/larchway/internal/session/wire"
 )
 
+// shutOutAfter leaves a few tries before a stream's five seconds are over.
+const shutOutAfter = 2500 * time.Millisecond
+
 // standstill is how far a stream had got when it was last seen to move.
 type standstill struct {
 	reached uint64
@@ -53,8 +56,15 @@ func (st *Stream) reviewStandstill(resuming bool) bool {
 	}
 	bytesStuck := w.bytes && (s.backedUp() || w.tries > 0 && s.now-w.since >= everywhereAfter)
 	confirmStuck := w.confirm && unheard >= everywhereAfter
-	w.everywhere = (bytesStuck || confirmStuck) && s.othersMayBeQuicker()
+	w.everywhere = (bytesStuck || confirmStuck) && s.othersMayBeQuicker() || w.bytes && st.shutOut()
 	return sending || confirming
+}
+
+// shutOut reports that the stream has stood for long on a link that crawls. A full queue that counts
+// bytes has room only for the smallest packets, so its tries are as small as they can be, and go on every path.
+func (st *Stream) shutOut() bool {
+	s := st.s
+	return s.turns.crawling && !s.turns.ordered && !st.request() && s.now-st.standstill.since > shutOutAfter
 }
 
 // othersMayBeQuicker reports whether a try on every path may get round what holds up the first.
@@ -132,6 +142,9 @@ func (st *Stream) headSize() int {
 	}
 	if st.s.config.Role == Client && st.beginsLongFlight() {
 		return MaxPacket / 2 // an upload begins with a request too
+	}
+	if st.shutOut() {
+		return leastReinjectSize
 	}
 	return cmp.Or(st.s.reinjections.size, reinjectSize)
 }

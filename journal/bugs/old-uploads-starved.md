@@ -11,4 +11,4 @@ In `TestOldUploadsMoveBesideYoungerOnes`, each of four old uploads moved 6 KB in
 The first attempt also gave the longest waiter the one turn in twelve, or in four on tls. That took turns from first bytes when every stream waits long:
 on a tls path of 64 kbit/s, a stream stood for over 3 s in 6 runs of 12, where the known rate is one in nine.
 
-For the same reason the rule is off on tls paths that crawl. At 32 kbit/s it took the longest stall of twelve runs from 10 to 13 s, and the runs with one from six to eight.
+For the same reason the rule is off on tls paths that have windows of their own. At 32 kbit/s it took the longest stall of twelve runs from 10 to 13 s, and the runs with one from six to eight.

@@ -107,6 +107,8 @@ func (c *Controller) foreign(now time.Duration, r reading) bool {
 		return false // short flights and answers pass the window, and can keep a queue of our own
 	case c.link.rate(maxRate) < thinRate:
 		return false // pongs and handshakes, which no controller counts, keep a queue there
+	case c.link.rate(0) == 0 && k.rate < thinRate && c.yield() < poorYield:
+		return false // such a link's full queue lets no train through, and drops more than a neighbour's would
 	case now < c.competition.peersTo && c.canOutwait(fair):
 		return false
 	case c.young() && long && !c.startsExplain(fair) && timed && k.expected() < fair && k.stretch < 0.3:
