@@ -364,6 +364,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 
 ### Sessions and dials
 
+- [Tries that were too large for a full queue](bugs/tries-too-large-for-a-full-queue.md)
 - [An exit asked its quiet client too late](bugs/an-exit-that-asked-too-late.md)
 - [Old uploads starved beside younger ones](bugs/old-uploads-starved.md)
 - [A client outlives its account](bugs/an-account-that-ends.md)

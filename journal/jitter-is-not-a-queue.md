@@ -30,3 +30,5 @@ The steps of a long queue also passed for jitter, and once raised the queue's ta
 ## The sweep
 
 `lab links` draws steady links with every such trait together, and lists those that are furthest from their own limits.
+In a first sweep of 80, before it drew `jitter-passes`, the median link was 1.19 times worse than its limit, and one in ten was over 1.5 times worse. The worst eight all lost 20% or more downwards, and five of them in bursts.
+One, with a round trip of 367 ms and 29% loss in bursts, downloaded 0.1 Mbit/s of a possible 20. None of these has been traced.
