@@ -162,16 +162,20 @@ func TestALateSegmentIsTakenOnceThoughItsHoleWasSkipped(t *testing.T) {
 }
 
 func TestAResendIsAnsweredWithATimestampFromBeforeIt(t *testing.T) {
-	for undo, want := range map[bool]uint32{false: 200, true: 20} {
+	for _, c := range []struct {
+		undo         bool
+		misses       int
+		resent, want uint32
+	}{{false, 0, 200, 200}, {true, 0, 200, 20}, {true, 0, 400, 400}, {true, 1, 200, 200}} {
 		e := newWire(1, 0).ends[0]
-		e.undo.on = undo
+		e.undo.on, e.skip.misses = c.undo, c.misses
 		var answer segment
-		for _, in := range []struct{ from, timestamp uint32 }{{0, 10}, {200, 20}, {300, 30}, {100, 200}} {
+		for _, in := range []struct{ from, timestamp uint32 }{{0, 10}, {200, 20}, {300, 30}, {100, c.resent}} {
 			e.handle(time.Second, &segment{seq: e.RecvNext + in.from, ack: e.SendNext, timestamp: in.timestamp, data: make([]byte, 100)}, e.deliver)
 			e.poll(time.Minute, &answer)
 		}
-		if answer.echo != want || answer.ack != e.RecvNext+400 {
-			t.Errorf("with undo %t, the echo is %d and %d bytes are acknowledged", undo, answer.echo, answer.ack-e.RecvNext)
+		if answer.echo != c.want || answer.ack != e.RecvNext+400 {
+			t.Errorf("%+v: the echo is %d and %d bytes are acknowledged", c, answer.echo, answer.ack-e.RecvNext)
 		}
 	}
 }
