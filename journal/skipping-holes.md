@@ -11,13 +11,13 @@ The relay runs TCP itself and reads records out of order, so it can do without t
 
 | Question | Choice | What else was considered |
 |---|---|---|
-| When? | The client asks once its kernel has cut its window, and the carrier is past a freeze allowance. The relay stops after a minute with no hole | Always. A clean link would then pay the risk for no gain |
+| When? | The client asks once its kernel has cut its window, unless the carrier is lean. The relay stops after a minute with no hole | Always. A clean link would then pay the risk for no gain |
 | Does the path allow it? | At the next hole the relay resends one old byte, with an acknowledgement across the hole. A kernel ignores all that such a segment says, and reports the duplicate. That report passes the test | Skipping at once, and going back on a stall. Behind a strict check that stops the way down for 1 to 2 s. It is kept for a check that appears later, and for a client's further carriers |
 | Who repairs? | The session, with the sender that it has for quic (`session/skipped.go`) | The carrier, by resending everything. The session would need no change, but each resend would wait for news that comes in order, and stale datagrams would be resent |
 | And pings and joins? | The pilot relies on TCP for those in dozens of places. So the relay tells the client which bytes it skipped, and the carrier resends such messages | Teaching the pilot a third kind of carrier |
-| What if it fails? | Six tests with no answer refuse the path, and the client remembers the network for a day. Two carriers that die after asking, with none that has outlived a hole, stop it asking for ten minutes | |
+| What if it fails? | Six tests with no answer refuse the path, and the client remembers the network for a day. Three carriers that die after asking, with none that has outlived a hole, stop it asking for ten minutes | |
 
-Until skipping begins, and where it is refused, the relay echoes an old timestamp for each resend. The kernel then takes the resend for needless and undoes its cut. That acknowledges nothing unseen.
+Until skipping begins or a test fails, the relay echoes an old timestamp for each prompt resend. The kernel then takes the resend for needless and undoes its cut. That acknowledges nothing unseen.
 
 ## What each step gained
 
@@ -37,6 +37,7 @@ Now the carrier says when its window is full, and the session holds its packets 
 
 - At first an answer counted for whichever test was open. A test that is repeated after its hole has been filled passes any check, so behind `strict` skipping began falsely every few seconds, and fetch p99 rose from 0.6 to 4.6 s. Each test now has bytes of its own.
 - Undoing cuts gains little by itself. The window grows only while the kernel knows of no hole, and one cut in three is not undone, as after a timeout. At 10% loss behind `strict` it stayed at 3 to 11 segments, and an upload at 0.6 Mbit/s.
+- Undoing every cut lengthened the kernel's timeout, since the echo's age passes for a round trip. Behind `strict` at 30% loss the median fetch took 15 s, against 5.5 s with `--plain-tcp` and 6.1 s before all this (two runs each). With the present limits it took 11 s, and the rest is not explained.
 - Hiding SACKs in turns, so that the kernel leaves recovery now and then, was worked through and not built. Each resend that arrives makes RACK give up all that was hidden before it.
 
 ## What a censor sees

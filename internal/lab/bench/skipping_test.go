@@ -10,12 +10,17 @@ import (
 	"larchway.example/larchway/internal/lab/testbed/bedtest"
 )
 
-// lossyPhone runs a scenario with a real kernel's CUBIC, and fails if any promise breaks.
-func lossyPhone(t *testing.T, scenario string) *Trial {
+func needPhones(t *testing.T) {
 	t.Helper()
 	testkit.Long(t)
 	bedtest.NeedNamespaces(t)
 	bedtest.Need(t, "nft", "setpriv")
+}
+
+// lossyPhone runs a scenario with a real kernel's CUBIC, and fails if any promise breaks.
+func lossyPhone(t *testing.T, scenario string) *Trial {
+	t.Helper()
+	needPhones(t)
 	c := Config{Tunnels: []string{"built=" + bedtest.Binary(t)}, Seeds: 1, FirstSeed: 1, Duration: 15 * time.Second, Progress: io.Discard}
 	c.Scenarios = testkit.Must(Select(scenario))
 	trial := testkit.Must(Run(t.Context(), c)).Trials[0]
