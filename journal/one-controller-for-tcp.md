@@ -45,6 +45,25 @@ These are from the model, which runs the session and the relay's TCP on a virtua
 
 Letting a short flight pass 40 ms of the debt that reported resends leave took fetch p50 and p99 from 234 and 379 ms to 212 and 320 behind a policer for each flow, and from 321 and 778 to 302 and 718 at 30% loss (two seeds).
 
+## With real packets
+
+Cells are fetch p99 and page p95 in ms, and the download in Mbit/s. Runs lasted 24 to 40 s on a shared machine, with timers 3 to 9 ms late, and each cell has one or two. The later columns also have [skipping](skipping-holes.md).
+
+| Link | Before | This design | With the later changes to the controller |
+|---|---|---|---|
+| 3% loss | 539; 2,055; 12.9 | 342; 905; 12.1 | 384; 1,158; 11.1 |
+| 10% | 1,321; 2,960; 9.1 | 607; 1,176; 10.7 | 547; 1,385; 9.4 |
+| 30% | 14,999; failed; 0.8 | 628 to 4,423; 1,776 to 4,620; 4.5 to 6.0 (three runs) | 1,338; failed; 4.9 |
+| Beside CUBIC | 12,567; 12,898; 2.7 | 1,780; 4,027 and 12,393; 2.1 and 0.6 | 1,815; 9,861; 1.6 |
+| Beside BBR | 1,801; 8,659; 2.1 | 1,380 to 1,782; 3,967 to 7,604; 1.3 to 1.6 (three runs) | 2,451; failed; 0.4 |
+| Walk | 1,460; 4,379; 5.9 | 1,108; 2,827; 4.0 | 1,200; 2,862; 4.7 |
+| A policer for each flow, 3% | 437; 4,067; 3.5 | 561 and 940; 1,402 and 2,765; 3.9 and 3.3 | |
+
+Pages beside BBR and at 30% became far slower in the last column, also with this entry's last three changes switched off. We suspect "Send less into a late link, and stop taking jitter for a queue", which bounds bulk's window by the least round trip. That was not proved.
+
+Beside CUBIC, the first tls carrier opens after the neighbour has filled the queue. The controller then takes most of that for the route, and stops competing too soon. The slowest run at 30% had both of its carriers abandoned for a moment in their first seconds.
+When timers are 15 ms late or more, the controller takes that for a queue and gets half of the download, over UDP too. The governor suffered less.
+
 ## What gained nothing
 
 These were tried on the 32 mobile users with no UDP and under 15 Mbit/s among 200 of `people`, where 2.8% of fetches took over 5 s. Much of that is the model's upward direction, since a perfect uplink made it 1.0%.
