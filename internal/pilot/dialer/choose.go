@@ -311,6 +311,9 @@ func (s *Situation) best(w *want) (best *fleet.Relay, ready Time) {
 				demerits = 0 // the accounts service is told only of a second failure
 			}
 		}
+		if demerits == 0 && !w.lastCall && slices.Contains(h.ignored, ways.PlaceOf(&r)) {
+			cost += costOfChance // its demerit has lapsed, but one that has never been tried still comes first
+		}
 		if s.poorLastHope(w, &r) {
 			cost += costBlocked + 1 // after the relays that were in use
 		}

@@ -71,6 +71,7 @@ type History struct {
 	// client's own link may have been down. It only sends the relay down the queue.
 	// This says when a relay's last one is forgotten.
 	demerit map[ways.Place]Time
+	ignored []ways.Place        // each place that has left a dial unanswered since a carrier last worked, however long ago
 	again   map[ways.Place]Time // when each relay was last dialled because it was back
 
 	guided, fullHelloStalled Time // when each last happened, or zero
@@ -258,6 +259,7 @@ func (h *History) cameUp(now Time, p *pool.Pool, c *pool.Carrier) {
 func (h *History) works(c *pool.Carrier) {
 	h.attempts, h.tries, h.everUp, h.dialAnswered = 0, nil, true, false
 	h.silent, h.fresh, h.unmirrored, h.down = netip.AddrPort{}, nil, 0, nil
+	h.ignored = nil
 	delete(h.demerit, ways.Place{Addr: c.Relay.Addr})
 	delete(h.demerit, ways.PlaceOf(&c.Relay))
 	if overUDP(c.Kind) {
@@ -306,6 +308,9 @@ func (h *History) closed(now Time, p *pool.Pool, c *pool.Carrier, from pool.Stat
 	}
 	if !c.Answered && !c.Judged {
 		h.silent = c.Relay.Addr
+		if place := ways.PlaceOf(&c.Relay); !slices.Contains(h.ignored, place) {
+			h.ignored = append(h.ignored, place)
+		}
 	}
 	unexplained := !c.Judged && (wasDial || hadFailed)
 	if unexplained || unaccepted || c.Unfit != "" {

@@ -98,6 +98,8 @@ func (s *Situation) rescue() want {
 		// The last dial has brought new addresses, which are worth the place of a later one.
 	case s.looks(w.Dial.Kind):
 		w.notBefore = s.Pool.Budget.AffordsAt(now, dial.Use{Dial: true})
+	case s.owesRepeats(w.Dial.Kind):
+		w.notBefore = s.Pool.Budget.AffordsAt(now, dial.Use{Dial: true, Sends: shortDial, Probe: true})
 	case h.attempts >= quick || h.attempts > 0 && s.Pool.Congested:
 		w.notBefore = s.Pool.Budget.AffordsAt(max(now, s.lastTurn()+leastWait), dial.Use{Dial: true, Sends: s.repeats(w.Dial.Kind), Probe: s.parked()})
 	default:
@@ -131,6 +133,13 @@ func (s *Situation) rescue() want {
 		}
 	}
 	return w
+}
+
+// owesRepeats reports whether this is the first dial over TCP that has room to repeat its SYN, and
+// loss may explain the silence of all the single shots before it. It then goes as soon as it has that room.
+func (s *Situation) owesRepeats(kind carrier.Kind) bool {
+	unsettled := !listens(kind) && s.byChance(kind) > mereChance
+	return unsettled && s.History.attempts == lastShot && s.parked() && !s.Pool.Congested
 }
 
 // listenLonger has a single shot that can listen wait for longer than the link is known to need, since
