@@ -70,3 +70,12 @@ The aim was a median stall under 17 s with no slower end of blackouts. These are
 | | Also with little loss | 4.4 | 4.1 | 16 | 29 |
 
 Both meet the first aim and miss the second, though the blackouts' ranges overlap. Both also make a block of the relays last longer, so neither was kept.
+
+## Two slips in a long outage
+
+A change elsewhere gave three seeds of `TestServiceReturnsSoonWhileSomeRelayWorks` other histories, which passed its ceilings. Their traces showed two faults of the dialer's own.
+
+- With 10 of 12 relays blocked, one of the two that worked had no dial in 225 s. A demerit lapses after two minutes, so relays that had ignored a dial drew level with it. An untried relay now wins that tie.
+- At 30% loss, three single SYNs in a row went unanswered. The next dial had room to repeat its SYN after 5 to 7 s, and waited the usual 16. It now goes as soon as it has room, if loss may explain the silence so far.
+
+With both changes, the longest stalls of ten seeds fell from 111 to 104 s on `udp-blocked`, from 79 to 68 s on `blocked-8`, and from no end to 95 s on `blocked-10`. We did not measure them apart.
