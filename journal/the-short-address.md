@@ -107,3 +107,6 @@ Not run: a real CDN, Let's Encrypt, real systemd, and a real phone or Windows.
 | The test of a lost server drops packets, and no longer removes the route | Sound. A lost server is silent, and does not take away its clients' routes. The limit of two minutes stands. |
 
 The earlier forms of those last two tests were never committed, so they were judged as they now stand.
+
+That reading missed one test. `TestAClientWithNoRelayLeftComesBackByTheMirror` counted the request with which `mirror add` tries a mirror as the client's second.
+It now adds the mirror with `--offline`, and still allows one request and six flows.

@@ -39,7 +39,8 @@ func TestAClientWithNoRelayLeftComesBackByTheMirror(t *testing.T) {
 	cert := filepath.Join(t.TempDir(), "cert.pem")
 	testkit.Check(t, os.WriteFile(cert, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
 	must(bed.Box.Fault(fmt.Sprintf("set relay.%v.freeze=true", site.Public)))
-	must(bed.Operate(ctx, "mirror", "add", bed.Net, "--url", fmt.Sprintf("https://mirror.test:%d/files", site.Public.Port()),
+	// With --offline the command does not try the mirror, so every request and flow is the client's.
+	must(bed.Operate(ctx, "mirror", "add", bed.Net, "--offline", "--url", fmt.Sprintf("https://mirror.test:%d/files", site.Public.Port()),
 		"--ip", site.Public.Addr().String(), "--pin-cert", cert))
 
 	client := must(bed.DefineClient(ctx))
