@@ -3,7 +3,6 @@ package bench
 import (
 	"context"
 	"errors"
-	"os/exec"
 	"time"
 
 	"larchway.example/larchway/internal/lab/load"
@@ -57,7 +56,7 @@ func (t Tunnel) setUp(ctx context.Context, c testbed.NetworkConfig, s Scenario) 
 	}
 	// help starts a TCP helper. A build that has none does without.
 	help := func(n *testbed.Node, processes *[]*testbed.Process) error {
-		p, err := n.Host.Spawn(n.Name+".helper", exec.Command(n.Binary, "tcp-helper"))
+		p, err := n.StartHelper()
 		if err == nil {
 			*processes = append(*processes, p)
 		}

@@ -96,7 +96,7 @@ func Run(ctx context.Context, c Config) (*Result, error) {
 	if r.bed, err = testbed.Start(ctx, c.Config); err != nil {
 		return nil, err
 	}
-	if err := r.addTargets(ctx, stepping); err != nil {
+	if err := errors.Join(r.startHelpers(), r.addTargets(ctx, stepping)); err != nil {
 		return nil, errors.Join(err, r.bed.Close())
 	}
 
@@ -112,6 +112,19 @@ func Run(ctx context.Context, c Config) (*Result, error) {
 	err = errors.Join(err, r.bed.Close(), checker.AddFiles(filepath.Join(r.bed.Dir, testbed.HistoryFile)))
 	result.Report = checker.Check()
 	return result, err
+}
+
+// startHelpers gives each relay its TCP helper, if only TCP passes.
+func (r *run) startHelpers() error {
+	if !r.Policy.BlockUDP {
+		return nil
+	}
+	for _, n := range r.bed.Relays {
+		if _, err := n.StartHelper(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *run) addTargets(ctx context.Context, stepping string) error {

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/netip"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"syscall"
 
@@ -72,6 +73,11 @@ func (n *Node) Start() error {
 	}
 	n.Process, n.stopped = p, false
 	return os.WriteFile(filepath.Join(n.Host.network.Dir, n.Name+".pid"), fmt.Appendln(nil, p.PID), 0o600)
+}
+
+// StartHelper runs the TCP helper on the node's host, as the package does beside a relay.
+func (n *Node) StartHelper() (*Process, error) {
+	return n.Host.Spawn(n.Name+".helper", exec.Command(n.Binary, "tcp-helper"))
 }
 
 // Ready waits until a server is healthy, or a client's proxy port is open.
