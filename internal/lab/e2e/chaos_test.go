@@ -2,11 +2,14 @@ package e2e
 
 import (
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/lab/chaos"
+	"larchway.example/larchway/internal/lab/check"
 	"larchway.example/larchway/internal/lab/middlebox"
 	"larchway.example/larchway/internal/lab/testbed/bedtest"
 )
@@ -33,6 +36,27 @@ func TestAShortChaosKeepsEveryPromise(t *testing.T) {
 		t.Error("a promise was broken, or not put to the test")
 		_ = result.Table(t.Output())
 	}
+}
+
+// The relays then run TCP themselves, and skip the holes in what their phones send.
+func TestNoByteIsWrongInAChaosWithNoUDP(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	bedtest.NeedNamespaces(t)
+	if testkit.RanApart(t) {
+		return
+	}
+	c := chaos.Config{Clients: 6, For: 20 * time.Second, Pace: 4, Log: t.Output()}
+	c.Faults = []string{"flows", "relays", "exits", "upgrades"}
+	c.Binary, c.Exits, c.Relays, c.Seed, c.Phones = bedtest.Binary(t), 3, 6, 1, true
+	c.Policy, c.Dir = must(middlebox.Parse("tcp-only,loss=10%")), filepath.Join(t.ArtifactDir(), "run")
+	result, err := chaos.Run(t.Context(), c)
+	testkit.Check(t, err)
+	if helpers := must(filepath.Glob(filepath.Join(c.Dir, "*.helper.log"))); len(helpers) != c.Relays {
+		t.Errorf("%d of %d relays had a TCP helper", len(helpers), c.Relays)
+	}
+	result.Verdicts = slices.DeleteFunc(result.Verdicts, func(v check.Verdict) bool { return !strings.HasPrefix(v.ID, "P1.") })
+	testkit.Check(t, result.Err("P1.prefix", "P1.whole"))
 }
 
 func TestAHopsUsersComeThroughChaos(t *testing.T) {
