@@ -73,7 +73,8 @@ These runs came after tls carriers had changed, on three cores that several runs
 - One user's fetch p99 was 601 and 705 ms, with medians of 357 and 367 ms. So the median alone is near the target for the p99.
 - With the gates in use blocked, the download stalled for 2.5, 2.7, 3.5, 3.6, 3.6 and 4.5 s. The hop dialled within 0.1 s of abandoning its carriers each time, and that one handshake took 0.3 to 1.6 s at 30% loss.
   A carrier that is already open to a fifth gate would save that, but a session holds four.
-- One further run, on crowded cores, lost 14 requests, and its events were not kept. The block comes in the hop's first minute, so an unanswered fifth dial would explain it. That is a guess.
+- Two runs of the test lost 14 and 87 requests, and so did two of seven more runs whose events were kept. In both of those, the fifth dial of the hop's first minute was given up after 0.9 s.
+  The sixth came 29 and 38 s later, over tls, and failed too. Service was back 41 and 40 s after the carriers were abandoned. A young client has the same issue. A hop that has run for over a minute was not measured.
 - Five users made the hop send 6.2 bytes abroad for each that it received from them, in packets of 326 bytes on average. That counts its receipts for their downloads, and was 22% of what was sent to it from abroad.
 - Nine users who wanted 1.8 Mbit/s of a clean border of 1.2 had a median fetch of 11 s. Refusing newcomers' connections is not enough, since users who are already connected cause that, and a refused client spends its dials.
 
