@@ -4,14 +4,15 @@ Somebody who had written neither [one controller for tls](one-controller-for-tcp
 The promises were those of [the manual](../docs/design.md#when-only-tcp-passes), P1 to P5, and that no figure behind a middlebox is worse than the fourth release's.
 
 Each trial had a new phone, six relays with the TCP helper and two exits, with every byte checked. Most lasted 20 to 30 s, and so had only two tls carriers.
-**No byte was wrong, lost or repeated in any of over 100 trials.** The lab's timers were 3 to 9 ms late at p99, except in six trials of faults, where they were up to 28 ms late.
+**No byte was wrong, lost or repeated in any of over 100 trials.** The lab's timers were 3 to 10 ms late at p99, except in six trials of faults, where they were up to 28 ms late.
 
-## Two faults
+## Three faults
 
 | Fault | Cause | Cure |
 |---|---|---|
 | A session stood for good when its relays went back to the fourth release in place | That release drops a packet that has a care. Only a receipt ended the cares, and none could come | A relay that has owed a report for 2 s gets no cares. The download then stood for under 2 s |
 | `lab chaos` had never run either design | Its relays had no TCP helper | They have one where UDP is blocked |
+| After its relays were upgraded and their helpers restarted, a phone uploaded at 0.1 to 0.2 Mbit/s, where one that had lost only two carriers had 3.7 | Three carriers that end after asking to skip make the client suspect its network, even if their relays never answered | Open. The carrier should tell the pilot once a relay has begun its test, and only those should count |
 
 ## Faults, releases and switches
 
