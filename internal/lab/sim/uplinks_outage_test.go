@@ -105,7 +105,7 @@ func TestSixLastShotsReachASlowOrLossyUplink(t *testing.T) {
 		mixedOutage{"clean", 300 * second, back, "rtt=2s", behindCDN}.outlast(t)
 	}
 	// At 30% loss, all three packets of the relay's answer to a last shot are lost one time in 37.
-	testkit.Odds{Known: 0.04, Worse: 0.15}.Try(t, "the session expired on a lossy uplink", 12, func(run uint64) bool {
+	testkit.Odds{Known: 0.04, Worse: 0.1}.Try(t, "the session expired on a lossy uplink", 12, func(run uint64) bool {
 		o := mixedOutage{"lossy", 300 * second, int(run % 2), "block-udp=false", behindCDN}
 		score := must(Row{network: o.network, play: o.play}.Try(run/2, false, Options{}))
 		expired := score.Samples[Expiries][0] > 0
