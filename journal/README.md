@@ -685,5 +685,6 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [A review of the changed tests of `--tun` and of cut streams](review-of-changed-device-tests.md)
 - [A fourth reading of changed tests](a-fourth-reading-of-changed-tests.md)
 - [A fifth reading of changed tests](a-fifth-reading-of-changed-tests.md)
+- [A reading of two changed tests of uplinks](a-reading-of-two-uplink-tests.md)
 - [Checking phones without UDP, and a reading of changed tests](checking-phones-without-udp.md)
 - [A second address for the exits](a-second-address-for-the-exits.md)
