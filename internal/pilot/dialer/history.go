@@ -48,6 +48,8 @@ type History struct {
 	luck      uint64         // drawn anew for each dial
 
 	tries []try // the last few since a carrier came up, the oldest first
+	// liveRoute is the route of a dial that was answered and then failed, until the next dial or a carrier that works.
+	liveRoute *dial.Route
 
 	fresh []netip.AddrPort // the addresses that were last added to the list, until a carrier comes up
 
@@ -162,6 +164,7 @@ func (h *History) Dialled(now Time, p *Plan, congested bool, luck uint64) {
 	h.count, h.last, h.wanted, h.luck = h.count+1, now, pool.Never, luck
 	h.attempts++
 	h.fruitless++
+	h.liveRoute = nil
 	if p.Mode == Steady || p.Mode == Degraded {
 		h.attempts, h.tries = 1, nil // spares that fail must not use up an outage's quick dials
 	}
@@ -259,7 +262,7 @@ func (h *History) cameUp(now Time, p *pool.Pool, c *pool.Carrier) {
 func (h *History) works(c *pool.Carrier) {
 	h.attempts, h.tries, h.everUp, h.dialAnswered = 0, nil, true, false
 	h.silent, h.fresh, h.unmirrored, h.down = netip.AddrPort{}, nil, 0, nil
-	h.ignored = nil
+	h.ignored, h.liveRoute = nil, nil
 	delete(h.demerit, ways.Place{Addr: c.Relay.Addr})
 	delete(h.demerit, ways.PlaceOf(&c.Relay))
 	if overUDP(c.Kind) {
@@ -305,6 +308,9 @@ func (h *History) closed(now Time, p *pool.Pool, c *pool.Carrier, from pool.Stat
 	}
 	if wasDial {
 		h.Ended(c) // a CDN may take long to give up on a machine that is off
+	}
+	if wasDial && c.Answered {
+		h.liveRoute = new(c.Route)
 	}
 	if !c.Answered && !c.Judged {
 		h.silent = c.Relay.Addr

@@ -71,7 +71,7 @@ func (s *Situation) trickle() want {
 
 func (s *Situation) rescue() want {
 	h, now, budget := s.History, s.Now, s.Pool.Budget.Worst(s.Now)
-	uplink, device := s.uplink(s.rescueTurn())
+	uplink, device := s.rescueUplink()
 	w := s.in(Outage, s.rescueKind(device))
 	owed := s.Pool.Budget.Undialled()
 	w.uplink, w.Alone, w.Dial.Patient, w.Dial.Lean = uplink, true, true, h.allFreeze

@@ -23,6 +23,8 @@ const (
 	watchedEvery = time.Minute
 	// sizeAway leaves room for that flow and that dial while the preferred uplink is down.
 	sizeAway = pool.Size - 2
+	// A second uplink that has never worked, and has had doubtedAfter dials, gets only one in doubtedTurn of an outage's.
+	doubtedAfter, doubtedTurn = 4, 3
 )
 
 // An uplinkHistory is what the dials on one uplink have shown.
@@ -33,6 +35,8 @@ type uplinkHistory struct {
 	fruitless int          // dials since a carrier came up there
 	kind      carrier.Kind // of that carrier
 }
+
+func (u *uplinkHistory) mayLeadNowhere() bool { return !u.everUp && u.fruitless >= doubtedAfter }
 
 func (h *History) on(id dial.UplinkID) *uplinkHistory {
 	for int(id) >= len(h.uplinks) {
@@ -145,6 +149,18 @@ func (s *Situation) otherUplink() (w want, needed bool) {
 	return w, true
 }
 
+// rescueUplink returns the route that an outage's next dial should take, and its device. An uplink on which a
+// relay has just answered is alive, though that dial came to nothing, so it keeps the turn.
+func (s *Situation) rescueUplink() (uplink int, device string) {
+	routes, live := s.mostRoutes(), s.History.liveRoute
+	if live != nil && len(routes) > 1 {
+		if i := slices.IndexFunc(routes, func(r dial.Route) bool { return r.Device == live.Device }); i >= 0 {
+			return i, live.Device
+		}
+	}
+	return s.uplink(s.rescueTurn())
+}
+
 // rescueTurn returns how many uplinks past the last good one an outage's next dial should go. When several
 // trusted carriers fall silent together, the link is the likeliest cause, so the first two swap turns.
 func (s *Situation) rescueTurn() int {
@@ -157,6 +173,11 @@ func (s *Situation) rescueTurn() int {
 	case h.attempts == 0 && several && h.on(s.Uplinks[1]).fruitless < 2:
 		return 1
 	case h.attempts == 1 && len(h.tries) > 0 && h.tries[0].device != h.device:
+		return 0
+	case len(s.Uplinks) == 2 && h.on(s.Uplinks[1]).mayLeadNowhere():
+		if h.attempts%doubtedTurn == 0 {
+			return 1
+		}
 		return 0
 	}
 	return s.History.attempts
