@@ -687,4 +687,5 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [A fifth reading of changed tests](a-fifth-reading-of-changed-tests.md)
 - [A reading of two changed tests of uplinks](a-reading-of-two-uplink-tests.md)
 - [Checking phones without UDP, and a reading of changed tests](checking-phones-without-udp.md)
+- [An outage's dials went to an uplink that was dead](bugs/dials-on-a-dead-uplink.md)
 - [A second address for the exits](a-second-address-for-the-exits.md)
