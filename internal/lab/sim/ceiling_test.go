@@ -15,9 +15,21 @@ type breaches struct {
 	runs    int    // that break one
 	each    int    // breaches in one run
 	stall   time.Duration
+	// sinceCarrier times a stall from when a carrier could have ended it, for runs whose own blackouts are longer than stall.
+	sinceCarrier bool
 }
 
-var stallLength = regexp.MustCompile(`got nothing for (\S+) from`)
+var stallLength = regexp.MustCompile(`got nothing for (\S+) from (\S+), though .* untouched from (\S+) for`)
+
+// lengthOf takes a match of stallLength.
+func (b breaches) lengthOf(match []string) time.Duration {
+	length := must(time.ParseDuration(match[1]))
+	if !b.sinceCarrier {
+		return length
+	}
+	began, carrierCame := must(time.Parse(time.TimeOnly, match[2])), must(time.Parse(time.TimeOnly, match[3]))
+	return length - carrierCame.Sub(began)
+}
 
 // judge takes what each run broke. The test's KnownIssue is testkit.MissedGoal.
 func (b breaches) judge(t *testing.T, runs ...[]error) {
@@ -30,8 +42,8 @@ func (b breaches) judge(t *testing.T, runs ...[]error) {
 		for _, err := range broken {
 			if !known.MatchString(err.Error()) {
 				t.Error(err)
-			} else if length := stallLength.FindStringSubmatch(err.Error()); length != nil {
-				longest = max(longest, must(time.ParseDuration(length[1])))
+			} else if match := stallLength.FindStringSubmatch(err.Error()); match != nil {
+				longest = max(longest, b.lengthOf(match))
 			}
 		}
 	}

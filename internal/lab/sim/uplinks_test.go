@@ -192,5 +192,5 @@ func TestEveryPromiseHoldsWhileTwoUplinksFlap(t *testing.T) {
 	for seed := uint64(200); seed < 600; seed++ {
 		runs = append(runs, must(Row{network: "clean", play: uplinkChaos}.Try(seed, true, Options{})).Broken)
 	}
-	breaches{clauses: `P4.progress|carriers.(healthy|kept)|recovery.(first|steady)`, runs: 16, each: 3, stall: 30 * second}.judge(t, runs...)
+	breaches{clauses: `P4.progress|carriers.(healthy|kept)|recovery.(first|steady)`, runs: 16, each: 3, stall: 20 * second, sinceCarrier: true}.judge(t, runs...)
 }
