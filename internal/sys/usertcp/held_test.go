@@ -5,6 +5,9 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
 )
 
 // reassemble puts a box on the wire that holds each segment until all before it have passed.
@@ -99,6 +102,62 @@ func TestLossAloneIsNotTakenForThatBox(t *testing.T) {
 		}
 		if found > 15 {
 			t.Errorf("seed %d: a box was assumed at %d moments of 3,000", seed, found)
+		}
+	}
+}
+
+// A lateAcker loses nothing, and delays its acknowledgements as Linux does. It reports a duplicate at once (RFC 2883).
+type lateAcker struct {
+	delay time.Duration
+	ack   segment
+	due   time.Duration
+}
+
+func (p *lateAcker) take(now time.Duration, s *segment) {
+	end := s.seq + uint32(len(s.data))
+	if p.due == never || int32(end-p.ack.ack) <= 0 {
+		p.ack.echo = s.timestamp
+	}
+	if int32(end-p.ack.ack) > 0 {
+		p.ack.ack, p.due = end, min(p.due, now+p.delay)
+	} else {
+		p.ack.sacks, p.due = []header.SACKBlock{{Start: seqnum.Value(s.seq), End: seqnum.Value(end)}}, now
+	}
+}
+
+// On a short route a probe leaves before the acknowledgement comes, which then seems to be the probe's work.
+func TestLateAcknowledgementsAreNotTakenForThatBox(t *testing.T) {
+	const step = 50 * time.Microsecond
+	for _, c := range []struct{ rtt, delay time.Duration }{
+		{2 * step, 4 * step}, {2 * step, 40 * time.Millisecond}, {10 * time.Millisecond, 40 * time.Millisecond}, {60 * time.Millisecond, 200 * time.Millisecond},
+	} {
+		e := Pair(c.rtt)[0]
+		peer := lateAcker{delay: c.delay, ack: segment{window: 0xffff}, due: never}
+		down, up := map[time.Duration][]*Segment{}, map[time.Duration]segment{}
+		for now := time.Duration(0); now < 4*time.Second; now += step {
+			if now%(301*time.Millisecond+step) < 3*step {
+				e.Write(now, Label{Size: 200})
+			}
+			for s := e.Poll(now); s != nil; s = e.Poll(now) {
+				down[now+c.rtt/2] = append(down[now+c.rtt/2], s)
+			}
+			for _, s := range down[now] {
+				peer.take(now, &s.s)
+			}
+			if now >= peer.due {
+				up[now+c.rtt/2+4*step] = peer.ack // a busy reader is a little late
+				peer.ack.sacks, peer.due = nil, never
+			}
+			if ack, ok := up[now]; ok {
+				e.Handle(now, &Segment{ack}, nil)
+			}
+			if e.m.unsacked.found() {
+				t.Errorf("%+v: a box was assumed after %v", c, now)
+				break
+			}
+		}
+		if e.m.acked < 13*600 {
+			t.Errorf("%+v: only %d bytes were acknowledged", c, e.m.acked)
 		}
 	}
 }

@@ -28,6 +28,8 @@ const (
 	releaseSpread = 5 * time.Millisecond
 	// A SACK rules the box out, until nothing has arrived for this long.
 	stuckAfter = time.Second
+	// An echoed timestamp tells when its segment left only to within stampTick.
+	stampTick = time.Millisecond
 )
 
 // unsacked is what a sender knows of such a box.
@@ -71,7 +73,7 @@ func (s *sender) watchHoles(now time.Duration, ack int64, in *segment) {
 	case sacked:
 		*u = unsacked{refuted: true, sackAt: now}
 	case ack > s.acked:
-		s.countHoles(now, ack)
+		s.countHoles(now, ack, s.duplicateIn(in, ack))
 	case len(s.flights) == 0:
 	case len(in.data)+len(in.sacks) == 0 && u.filledBy > s.flights[0].firstSerial && now < u.filledAt+releaseSpread:
 		s.countRefusal(now)
@@ -98,7 +100,15 @@ func (s *sender) countRefusal(now time.Duration) {
 	}
 }
 
-func (s *sender) countHoles(now time.Duration, ack int64) {
+// duplicateIn returns the bytes that the peer says it got twice, if a needless resend is all that can explain that (RFC 2883).
+func (s *sender) duplicateIn(in *segment, ack int64) run {
+	if len(in.sacks) == 0 || s.unsacked.repeats > 0 {
+		return run{}
+	}
+	return run{unwrap(uint32(in.sacks[0].Start), s.base, ack), unwrap(uint32(in.sacks[0].End), s.base, ack)}
+}
+
+func (s *sender) countHoles(now time.Duration, ack int64, duplicate run) {
 	u := &s.unsacked
 	filled := false
 	for _, f := range s.flights {
@@ -113,6 +123,8 @@ func (s *sender) countHoles(now time.Duration, ack int64) {
 			u.filledBy, u.reach = 0, 0
 		case !resent:
 			u.reach = 0
+		case duplicate.start < f.end && f.start < duplicate.end:
+			filled = true // by its first copy, and the resend only drew an acknowledgement that was being delayed
 		case !filled && s.resendFilled(now, f):
 			filled = true
 			isHole = u.reach == 0
@@ -155,7 +167,7 @@ func (s *sender) resendFilled(now time.Duration, f *flight) bool {
 		// Behind a queue acknowledgements keep coming, and behind a hole they stop.
 		return now-f.sentAt >= s.least()*3/4 && (f.overtaken || now-s.movedAt >= s.least()*3/4)
 	}
-	return s.echoedAt > f.firstAt+s.info.MinRTT/2
+	return s.echoedAt > f.firstAt+max(s.info.MinRTT/2, stampTick)
 }
 
 func (u *unsacked) count(isHole bool) {
