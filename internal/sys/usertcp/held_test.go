@@ -111,6 +111,7 @@ type lateAcker struct {
 	delay time.Duration
 	ack   segment
 	due   time.Duration
+	twice int // segments
 }
 
 func (p *lateAcker) take(now time.Duration, s *segment) {
@@ -122,6 +123,7 @@ func (p *lateAcker) take(now time.Duration, s *segment) {
 		p.ack.ack, p.due = end, min(p.due, now+p.delay)
 	} else {
 		p.ack.sacks, p.due = []header.SACKBlock{{Start: seqnum.Value(s.seq), End: seqnum.Value(end)}}, now
+		p.twice++
 	}
 }
 
@@ -155,6 +157,9 @@ func TestLateAcknowledgementsAreNotTakenForThatBox(t *testing.T) {
 				t.Errorf("%+v: a box was assumed after %v", c, now)
 				break
 			}
+		}
+		if c.delay <= peerAckDelay && c.rtt < time.Millisecond && peer.twice > 0 {
+			t.Errorf("%+v: %d segments came twice", c, peer.twice)
 		}
 		if e.m.acked < 13*600 {
 			t.Errorf("%+v: only %d bytes were acknowledged", c, e.m.acked)

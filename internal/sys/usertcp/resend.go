@@ -71,7 +71,7 @@ func (s *sender) nextLost(now, heardAt time.Duration) *flight {
 			return nil
 		}
 		s.reorder -= s.reorder / 16
-	} else if s.trickling() && s.due(now, max(f.sentAt+s.info.MinRTT*9/8, s.probedAt+s.info.MinRTT/3, s.probeAt(heardAt))) {
+	} else if s.trickling() && s.due(now, max(f.sentAt+max(s.info.MinRTT*9/8, s.leastTimeout()), s.probedAt+s.info.MinRTT/3, s.probeAt(heardAt))) {
 		s.probedAt, f.resent, f.covered = now, true, true
 		return f
 	} else if s.due(now, max(f.sentAt+s.timeout(), s.movedAt+s.margin-s.smoothed/4, s.probeAt(heardAt))) {

@@ -8,6 +8,8 @@ import (
 const (
 	// peerAckDelay is how long a peer may sit on an acknowledgement.
 	peerAckDelay = 40 * time.Millisecond
+	// readerDelay is how long one may wait for a busy process to read it.
+	readerDelay = 5 * time.Millisecond
 	// With fewer bytes in flight, a connection carries only a keep-alive or a receipt.
 	idleBytes = 128
 	// A queue this long shows a slow link, which is remembered for so long.
@@ -56,7 +58,15 @@ func (s *sender) timeout() time.Duration {
 	case len(s.flights) < thin && margin <= s.usualMargin():
 		margin = min(margin, s.smoothed/12) // somebody is waiting, and a needless probe costs little
 	}
-	return max(s.smoothed+margin, s.least()*9/8, s.peak*9/8)
+	return max(s.smoothed+margin, s.least()*9/8, s.peak*9/8, s.leastTimeout())
+}
+
+// leastTimeout matters only on a short route. Until that has lost something, a silence is a delayed acknowledgement.
+func (s *sender) leastTimeout() time.Duration {
+	if s.unsacked.sackAt == 0 && !s.unsacked.found() {
+		return peerAckDelay + readerDelay
+	}
+	return readerDelay
 }
 
 // probeAt spaces the segments that no acknowledgement has asked for, more widely as a silence lasts.
