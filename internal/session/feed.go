@@ -26,13 +26,14 @@ const (
 // A feed is what an exit knows of a path from its relay's reports.
 type feed struct {
 	reachTest
-	blind   bool // see steer.Blind
-	heardAt Time
-	serial  uint32
-	counts  steer.Counts
-	clock   uint32        // the exit's, less the relay's, in microseconds
-	trunk   time.Duration // round trip
-	least   time.Duration // round trip of the relay's TCP
+	testimony testimony
+	blind     bool // see steer.Blind
+	heardAt   Time
+	serial    uint32
+	counts    steer.Counts
+	clock     uint32        // the exit's, less the relay's, in microseconds
+	trunk     time.Duration // round trip
+	least     time.Duration // round trip of the relay's TCP
 
 	// sent holds the packets up to the path's next. Those below through have arrived, or will be resent.
 	sent    ring.Queue[fedPacket]
@@ -49,6 +50,7 @@ type feed struct {
 type fedPacket struct {
 	rate.Stamp
 	charged bool   // to the controller; if not, the stamp has only the time
+	judged  bool   // the fate of its first copy has been told
 	total   uint64 // of the path, with this packet
 }
 
@@ -84,7 +86,7 @@ func (f *feed) remember(e fedPacket, size int) {
 	f.sent.Push(e)
 }
 
-// HandleReport takes a report of a path's relay. The relay is not trusted further than it is with the packets themselves.
+// HandleReport takes a report of a path's relay. It may be a lie; see feed_audit.go.
 func (s *Session) HandleReport(now Time, id PathID, r *steer.Report) {
 	s.now = now
 	p := s.path(id)
@@ -93,12 +95,14 @@ func (s *Session) HandleReport(now Time, id PathID, r *steer.Report) {
 	}
 	if p.feed == nil {
 		p.feed = &feed{serial: r.Serial - 1, counts: r.Counts, extra: firstExtra, delay: rate.NewDelay(p.delay.Least())}
+		p.feed.testimony = testimony{from: now, fullAt: now}
 	}
 	f := p.feed
 	if int32(r.Serial-f.serial) <= 0 {
 		return
 	}
 	f.serial, f.heardAt, f.blind, f.least = r.Serial, now, r.Flags&steer.Blind != 0, r.Least.Duration()
+	s.timeFullWindow(p)
 	s.takeRoom(p, r)
 	f.countLosses(now, r.Firsts)
 	if r.Flags&steer.HasThrough != 0 {
@@ -112,7 +116,13 @@ func (s *Session) HandleReport(now Time, id PathID, r *steer.Report) {
 		f.delay.Add(now, f.trunk+r.Sample.Trip.Duration(), sampled.Stamp, uint32(r.Sample.Arrival)+f.clock)
 	}
 	if p.steered() && s.turns.ordered {
-		s.steerBy(p, r, sampled)
+		s.checkCount(p, grown(r.Counts.Delivered, f.counts.Delivered)+grown(r.Counts.Copies, f.counts.Copies))
+		s.audit(p.uplink)
+		if !s.discredited(p) {
+			s.steerBy(p, r, sampled)
+		}
+	} else {
+		f.testimony.claimed = f.total // its counts are not used, and so not checked
 	}
 	f.counts = r.Counts
 	s.forgetFed(p)
@@ -148,21 +158,29 @@ func (s *Session) forgetFed(p *path) {
 	}
 }
 
+// grown returns by how much one of a relay's counts has grown.
+func grown(count, last uint32) int { return min(max(int(int32(count-last)), 0), maxSteered) }
+
 // steerBy passes a report on to the controller. sampled is the packet whose delay it has, or nil.
 func (s *Session) steerBy(p *path, r *steer.Report, sampled *fedPacket) {
 	f, u := p.feed, s.uplink(p.uplink)
-	since := func(count, last uint32) int { return min(max(int(int32(count-last)), 0), maxSteered) }
-	if extra := min(since(r.Counts.Extra, f.counts.Extra), f.extra); extra > 0 {
+	t := &f.testimony
+	f.extra = min(f.extra, firstExtra+extraShare*p.inflight) // what has been receipted is not sent again
+	if extra := min(grown(r.Counts.Extra, f.counts.Extra), f.extra); extra > 0 {
 		f.extra -= extra
+		t.charged += float64(extra)
+		if s.demoted(p) {
+			extra /= demotedDiscount
+		}
 		u.control.Resent(s.now, extra)
 	}
-	copies := float64(since(r.Counts.Copies, f.counts.Copies)) * (1 - u.control.Loss().Measured())
+	copies := float64(grown(r.Counts.Copies, f.counts.Copies)) * (1 - u.control.Loss().Measured())
 	var through rate.Stamp
 	if e := p.fed(f.through - 1); e != nil && e.charged {
 		through = e.Stamp
 		u.throughAt = max(u.throughAt, e.At)
 	}
-	u.control.Arrived(s.now, through, since(r.Counts.Delivered, f.counts.Delivered)+int(copies))
+	u.control.Arrived(s.now, through, grown(r.Counts.Delivered, f.counts.Delivered)+int(copies))
 
 	slow := s.now < f.slowTo // a path's own trouble says nothing about the link that all share
 	for _, first := range r.Firsts {
@@ -170,12 +188,22 @@ func (s *Session) steerBy(p *path, r *steer.Report, sampled *fedPacket) {
 		if !first.Lost {
 			f.streak = 0
 		}
-		if e := p.fed(p.unwrap(first.Number)); e != nil && e.charged && !slow {
+		e := p.fed(p.unwrap(first.Number))
+		if e == nil || !e.charged || e.judged {
+			continue
+		}
+		e.judged = true
+		t.loss.Count(first.Lost, pathLossMemory)
+		if !slow {
 			u.control.Resolved(s.now, e.Stamp, f.streak)
 		}
 	}
-	if bytes := since(r.Counts.Train, f.counts.Train); bytes > 0 && !slow {
-		u.control.Timed(s.now, rate.Train{Bytes: float64(bytes), Took: min((r.Counts.TrainTook - f.counts.TrainTook).Duration(), time.Minute)})
+	if bytes := grown(r.Counts.Train, f.counts.Train); bytes > 0 && !slow {
+		train := rate.Train{Bytes: float64(bytes), Took: min((r.Counts.TrainTook - f.counts.TrainTook).Duration(), time.Minute)}
+		t.trains = rate.Train{Bytes: t.trains.Bytes + train.Bytes, Took: t.trains.Took + train.Took}
+		if !s.demoted(p) {
+			u.control.Timed(s.now, train)
+		}
 	}
 	if sampled != nil && sampled.charged && !slow {
 		s.steerByDelay(p, sampled.Stamp, uint32(r.Sample.Arrival)+f.clock)
@@ -190,6 +218,7 @@ func (s *Session) steerByDelay(p *path, e rate.Stamp, arrival uint32) {
 			least = min(least, o.feed.delay.Least())
 		}
 	}
+	least = max(least, s.leastTrip()) // whatever a relay says
 	if !u.measured {
 		u.measured = true
 		u.control.Start(least)
@@ -204,10 +233,17 @@ func (s *Session) steerByDelay(p *path, e rate.Stamp, arrival uint32) {
 	s.route.run.queue += (max(p.feed.delay.Queue-p.feed.delay.Noise, 0) - s.route.run.queue) / 16
 	if s.align(p, dated{e.At, arrival}) {
 		// Whatever the relay says, the packet has not waited for longer than it has been gone.
-		gone := max(s.now-e.At-s.pipes.least*3/4, 0)
+		gone := max(s.now-e.At-s.leastTrip(), 0)
+		if e.Total > u.audit.read {
+			u.audit.read = e.Total
+			p.feed.testimony.readings++
+		}
 		u.control.Queued(s.now, e, min(p.feed.delay.QueueOf(e.At, arrival), gone))
 	}
 }
+
+// leastTrip returns a round trip that receipts show the link to have at least. Even the quickest of them may have waited.
+func (s *Session) leastTrip() time.Duration { return s.pipes.least * 3 / 4 }
 
 // linkDelay returns the meter of the queue on p's link.
 func (p *path) linkDelay() *rate.Delay {

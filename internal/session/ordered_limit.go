@@ -36,7 +36,7 @@ func (s *Session) budget(p *path) time.Duration {
 // packets may go a little over, so that bulk never shuts them out.
 func (s *Session) fits(p *path, urgent bool) bool {
 	if p.steered() {
-		return p.hasRoom()
+		return s.hasRoom(p)
 	}
 	window := p.pipe.room()
 	if urgent && !s.slowPipe(p) {

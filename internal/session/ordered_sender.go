@@ -84,6 +84,9 @@ func (pipeSender) missed(s *Session, p *path, e *sentPacket) {
 }
 
 func (pipeSender) arrived(s *Session, p *path, e *sentPacket) {
+	if f := p.feed; f != nil && e.At > f.testimony.from {
+		f.testimony.receipted += uint64(e.size - overhead)
+	}
 	span := s.span(p)
 	if s.pipes.alone && s.now >= s.pipes.reservedTo {
 		// Beside other paths, a queue this long would be sent twice.

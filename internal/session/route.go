@@ -154,7 +154,7 @@ func (s *Session) standing(p *path) int {
 	switch {
 	case p.closed || p.paused || !p.health.Delivering():
 		return standingNone
-	case s.avoided(p):
+	case s.avoided(p), s.discredited(p):
 		standing = standingAvoided
 	case s.secondChoice(p):
 		standing = standingRetired

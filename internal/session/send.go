@@ -80,6 +80,7 @@ func (s *Session) PollPacket(now Time, buf []byte) (Packet, bool) {
 	packet := Packet{Path: p.id, Len: len(d.bytes)}
 	if p.feed != nil {
 		packet.Care = s.care(p, &d)
+		p.feed.testimony.order(len(d.bytes)+overhead, packet.Care)
 	}
 	packet.Number = s.record(p, &d)
 	return packet, true
@@ -163,7 +164,7 @@ func (s *Session) draftPayload(d *draft, usable []*path) *path {
 		return p
 	}
 	s.blocks.on, s.turns.ordered = s.protecting(usable), usable[0].SelfPaced
-	s.turns.steered, s.turns.proxied = usable[0].steered(), usable[0].proxied()
+	s.turns.steered, s.turns.proxied = usable[0].steered() || steeredMajority(usable), usable[0].proxied()
 	if s.turns.crawling = s.pace() < crawl; s.turns.ordered {
 		s.reviewBacklog(usable)
 	}

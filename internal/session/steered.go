@@ -31,9 +31,11 @@ const (
 )
 
 // hasRoom reports whether a packet would leave p's relay as soon as it came.
-func (p *path) hasRoom() bool {
-	return p.feed.total+MaxPacket+framing <= p.feed.edge && p.inflight < maxSteered
+func (s *Session) hasRoom(p *path) bool {
+	return p.feed.windowOpen() && p.inflight < s.steeredWindow(p)
 }
+
+func (f *feed) windowOpen() bool { return f.total+MaxPacket+framing <= f.edge }
 
 // sentFed remembers a packet that leaves on a path with a feed, and charges the controller if that paces it.
 func (s *Session) sentFed(p *path, packet outgoing) {
@@ -59,7 +61,7 @@ func (s *Session) paceSteered(p *path, next payload, protect bool) choice {
 
 // continuesSteered reports whether a run may go on, on a path that is SelfPaced, which then carries bulk.
 func (s *Session) continuesSteered(p *path) bool {
-	if !p.steered() || !p.hasRoom() {
+	if !p.steered() || !s.hasRoom(p) {
 		return false
 	}
 	p.pipe.bulkTo = p.next + 1
@@ -133,10 +135,28 @@ func (s *Session) tier(p *path, paths []*path) int {
 func (s *Session) bulkTier(p *path, paths []*path) int {
 	tier := s.tier(p, paths)
 	asQuick := func(o *path) bool { return o != p && s.tier(o, paths) == 0 }
-	if p.steered() && tier == 0 && !slices.ContainsFunc(paths, asQuick) {
+	switch {
+	case tier == lastTier:
+	case !p.steered() && steeredMajority(paths):
+		return lastTier - 1 // the controller would take its queue for a neighbour's
+	case !p.steered():
+	case s.demoted(p):
 		return lastTier - 1
+	case tier == 0 && !slices.ContainsFunc(paths, asQuick):
+		return lastTier - 2
 	}
 	return tier
+}
+
+// steeredMajority reports that over half of the paths are steered.
+func steeredMajority(paths []*path) bool {
+	n := 0
+	for _, p := range paths {
+		if p.steered() {
+			n++
+		}
+	}
+	return 2*n > len(paths)
 }
 
 // emptiest returns the one of the quickest paths on which a packet has the fewest to wait for.

@@ -24,6 +24,7 @@ type uplink struct {
 	// throughAt is when the latest packet was sent that is known to have arrived on an Unordered path.
 	// throughBefore is the same as of the peer's previous packet.
 	throughAt, throughBefore Time
+	audit                    audit
 }
 
 func (s *Session) uplink(id UplinkID) *uplink {

@@ -161,6 +161,9 @@ func (p *Pair) tell(id session.PathID, r *steer.Report) {
 		exit.take(func() {
 			var r steer.Report
 			r.Parse(encoded)
+			if w.Tamper != nil {
+				w.Tamper(id, &r)
+			}
 			exit.HandleReport(exit.Now(), id, &r)
 			exit.Flush()
 		})

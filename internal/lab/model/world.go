@@ -12,9 +12,11 @@ import (
 	"net/netip"
 	"time"
 
+	"larchway.example/larchway/internal/base/steer"
 	"larchway.example/larchway/internal/lab/agenda"
 	"larchway.example/larchway/internal/lab/middlebox"
 	"larchway.example/larchway/internal/lab/middlebox/neighbour"
+	"larchway.example/larchway/internal/session"
 )
 
 const relayCount = 12
@@ -37,6 +39,8 @@ type World struct {
 	TrunkLoss float64
 	// EarlierRelays has a phone's relays act as those of the fourth release, which send no report and drop a packet that has a care.
 	EarlierRelays bool
+	// Tamper, if set, may change each report of a phone's relays before the exit reads it.
+	Tamper func(session.PathID, *steer.Report)
 
 	policy      middlebox.Policy
 	proxy       neighbour.Algorithm

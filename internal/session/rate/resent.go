@@ -2,9 +2,20 @@ package rate
 
 import "time"
 
+// floodLasts is about how long relays go on resending what a flood has lost.
+const floodLasts = 2 * time.Second
+
 // Resent accounts for bytes that a relay has sent on its own, such as the resends of its TCP.
 func (c *Controller) Resent(now time.Duration, size int) {
 	c.pacer.Spend(now, size, max(c.rate, c.capacity.rate))
 	c.pacer.Forgive(now, maxDebt)
 	c.flight.sent(now, size, false, c.last.delay)
+}
+
+// Misled starts afresh, since a relay's reports were false. Any flood that they caused
+// may last a little longer, so losses do not count meanwhile.
+func (c *Controller) Misled(now, rtt time.Duration) {
+	c.capacity.rate = minRate
+	c.Forget(now, rtt)
+	c.policer.floodTo, c.loss = now+floodLasts, Loss{}
 }
