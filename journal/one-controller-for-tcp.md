@@ -23,7 +23,7 @@ The relay sends each packet as it comes, and reports ten times a round trip what
 | Is the queue an upload's? | The client's timestamps show the wait on the way back, if they count milliseconds | The controller needs the delay one way |
 | May the relay still hold a packet? | Its report has the room in the client's window, and the exit stays within that | A young connection's window is 64 KB |
 | Does the TCP end at the client? | Only once a receipt has come about as soon as TCP's acknowledgement | A proxy acknowledges at once, and the controller would flood it |
-| Can a relay lie? | It can charge at most five bytes for each that it is given, and report no wait longer than the packet has been gone | Otherwise one relay could stop all of a session's carriers |
+| Can a relay lie? | It can charge at most five bytes for each that it is given, and report no wait longer than the packet has been gone. [More checks came later](a-relay-that-lies.md) | Otherwise one relay could stop all of a session's carriers |
 | Has one path failed? | When a packet that left a round trip later has arrived on another | Short flights no longer have copies on every path |
 
 The governor remains for a relay with no helper, for a CDN, behind a box that reassembles, for an exit of an earlier release, and for every upload. Each case falls back by itself, since a packet with no care is governed.
