@@ -62,13 +62,22 @@ and OpenSSL's default names on a P-256 certificate that lacked the authority key
 
 The same probes were then sent to the service and to Caddy 2.11.2: the chains with and without a name, five HTTP requests, eight odd hellos, and HTTP/2's settings.
 Two hellos told them apart: one with only P-384, and one that offers only `acme-tls/1`. Both also told a hidden *relay* from Caddy, since the alert depends on them, so both sites now negotiate as Caddy does.
-The settings differ by one entry, `NO_RFC7540_PRIORITIES`, which we take to come from the version of the HTTP/2 library. The port has no QUIC, whose parameters would differ.
+The settings differed by one entry, `NO_RFC7540_PRIORITIES`, since Caddy uses `golang.org/x/net/http2` in place of the standard library's. This site now does too. The port has no QUIC, whose parameters would differ.
+
+Caddy makes a new key with each certificate, every 8 hours. Links pinned the leaf's key, which therefore stayed, so two visits told the sites apart. Only Caddy's root stays, and Caddy does not send it.
+
+| Option | Against |
+|---|---|
+| Accept any certificate, since a mirror's file is sealed | Whoever intercepts a cut-off client learns its file's name, and that it goes on where a browser would stop |
+| Put a tag under the pin in the leaf's serial number | Every user has the pin, and could forge it |
+| Put the root's whole key in links | 17 more bytes, and a new format |
+| **Pin the root, and recover its key from its signature on the intermediate** | It needs arithmetic on points, which Go deprecates. Clients of the fourth release cannot use a self-signed site as a mirror |
+
+The root has the key that the leaf had, so no link changed. The flag that named the one leaf with that key is gone.
 
 What is left:
 
-- Caddy makes a new key with each certificate, every 8 hours. Links pin ours, and clients of the fourth release need the pin, so two visits tell them apart.
 - How many real servers have this configuration was not measured. It must be far fewer than those that only refuse a hello.
-- The exits' ports are silent to strangers, where closed ones refuse. On a server with no firewall, a scan of all ports finds that pattern, as it did before there were pages.
 
 ## The look-up
 

@@ -25,16 +25,18 @@ const (
 
 	localLeafLife, localLeafRenewal     = 12 * time.Hour, 8 * time.Hour
 	localIssuerLife, localIssuerRenewal = 7 * day, 134 * time.Hour
-	localRootRenewal                    = 3 * 365 * day
+	// The root is said to be from one of these years. Caddy's lasts for ten.
+	localRootFirstYear, localRootYears = 2024, 3
 
 	// maxLocalLeaves bounds what visitors can make the site remember, by asking for new names.
 	maxLocalLeaves = 1024
 )
 
 // A localAuthority issues a certificate for the name in each hello, or else for the address that it came to.
+// Its root has the seed's key, which clients pin. Every other certificate has a new one.
 type localAuthority struct {
 	seed identity.Seed
-	name string // its certificate has the seed's key, which clients pin, as have those of addresses
+	name string
 
 	mu     sync.Mutex
 	leaves map[string]*tls.Certificate
@@ -78,26 +80,22 @@ func (a *localAuthority) leaf(name string) (*tls.Certificate, error) {
 
 func (a *localAuthority) issue(name string, now time.Time) (*tls.Certificate, error) {
 	dates := rand.New(a.seed.Stream("local authority"))
-	installed := newSchedule(dates, localRootRenewal).latest(now)
+	installed := time.Date(localRootFirstYear+dates.IntN(localRootYears), 1, 1, 0, 0, 0, 0, time.UTC)
 	renewed := newSchedule(dates, localIssuerRenewal).latest(now)
-	rootSeed, issuerSeed, leafSeed := a.seedOf("root", installed), a.seedOf("issuer", renewed), a.seedOf("leaf "+name, now)
+	rootSeed, issuerSeed, leafSeed := a.seed, a.seedOf("issuer", renewed), a.seedOf("leaf "+name, now)
 
-	root := localFields(rootSeed, rootSeed, installed, 0)
+	root := localFields(rootSeed, installed, 0)
 	root.Subject = pkix.Name{CommonName: fmt.Sprintf(localRootName, installed.Year())}
 
-	issuer := localFields(issuerSeed, issuerSeed, renewed, localIssuerLife)
+	issuer := localFields(issuerSeed, renewed, localIssuerLife)
 	issuer.Subject = pkix.Name{CommonName: localIssuerName}
 	issuer.KeyUsage = x509.KeyUsageCertSign | x509.KeyUsageCRLSign
 	issuer.BasicConstraintsValid, issuer.IsCA, issuer.MaxPathLenZero = true, true, true
 
-	keySeed, ip := leafSeed, net.ParseIP(name)
-	if ip != nil || name == a.name {
-		keySeed = a.seed
-	}
-	leaf := localFields(leafSeed, keySeed, now, localLeafLife)
+	leaf := localFields(leafSeed, now, localLeafLife)
 	leaf.KeyUsage = x509.KeyUsageDigitalSignature
 	leaf.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
-	if ip != nil {
+	if ip := net.ParseIP(name); ip != nil {
 		leaf.IPAddresses = []net.IP{ip}
 	} else {
 		leaf.DNSNames = []string{name}
@@ -107,8 +105,8 @@ func (a *localAuthority) issue(name string, now time.Time) (*tls.Certificate, er
 	if err != nil {
 		return nil, err
 	}
-	leafDER, err := x509.CreateCertificate(nil, leaf, issuer, keySeed.Key().Public(), issuerSeed.Key())
-	return &tls.Certificate{Certificate: [][]byte{leafDER, issuerDER}, PrivateKey: keySeed.Key(), Leaf: leaf}, err
+	leafDER, err := x509.CreateCertificate(nil, leaf, issuer, leafSeed.Key().Public(), issuerSeed.Key())
+	return &tls.Certificate{Certificate: [][]byte{leafDER, issuerDER}, PrivateKey: leafSeed.Key(), Leaf: leaf}, err
 }
 
 func (a *localAuthority) seedOf(part string, issued time.Time) (seed identity.Seed) {
@@ -117,10 +115,10 @@ func (a *localAuthority) seedOf(part string, issued time.Time) (seed identity.Se
 }
 
 // localFields returns what all three certificates have.
-func localFields(own, key identity.Seed, from time.Time, life time.Duration) *x509.Certificate {
+func localFields(own identity.Seed, from time.Time, life time.Duration) *x509.Certificate {
 	serial := make([]byte, 16)
 	_, _ = own.Stream("serial").Read(serial) // it never fails
-	point, _ := key.Key().PublicKey.Bytes()  // P-256 always encodes
+	point, _ := own.Key().PublicKey.Bytes()  // P-256 always encodes
 	id := sha1.Sum(point)                    //nolint:gosec // see the import
 	return &x509.Certificate{SerialNumber: new(big.Int).SetBytes(serial), NotBefore: from, NotAfter: from.Add(life), SubjectKeyId: id[:]}
 }

@@ -16,6 +16,7 @@ import (
 
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/carrier/login"
 	"larchway.example/larchway/internal/cover/identity"
 )
 
@@ -33,10 +34,14 @@ func chainAt(addr, name string) []*x509.Certificate {
 	return conn.ConnectionState().PeerCertificates
 }
 
+func checkPin(pin carrier.Pin, chain ...[]byte) error {
+	return login.Verifier(carrier.Target{Pin: pin}, nil)(chain, nil)
+}
+
 // The values are those of Caddy 2.11 with "tls internal { on_demand }".
 func TestALocalAuthorityIssuesWhatCaddysDoes(t *testing.T) {
 	addr, keys := serveLocal(t), map[carrier.Pin]bool{}
-	for name, isPinned := range map[string]bool{"127.0.0.1": true, "own.test": true, "a.test": false, "b.test": false} {
+	for _, name := range []string{"127.0.0.1", "own.test", "a.test", "b.test"} {
 		chain := chainAt(addr, name)
 		leaf, issuer := chain[0], chain[1]
 		roots := x509.NewCertPool()
@@ -52,10 +57,13 @@ func TestALocalAuthorityIssuesWhatCaddysDoes(t *testing.T) {
 			t.Errorf("%s gets a new certificate at each visit", name)
 		}
 		key := carrier.PinOf(leaf.RawSubjectPublicKeyInfo)
-		if (key == localSite.Seed.Pin()) != isPinned || !isPinned && keys[key] {
+		if key == localSite.Seed.Pin() || keys[key] {
 			t.Errorf("%s has the wrong key", name)
 		}
 		keys[key] = true
+		if err := checkPin(localSite.Seed.Pin(), leaf.Raw, issuer.Raw); err != nil {
+			t.Errorf("a client refuses %s: %v", name, err)
+		}
 	}
 }
 
@@ -90,15 +98,38 @@ func TestASiteWithALocalAuthorityGreetsAsCaddyDoes(t *testing.T) {
 			t.Errorf("%v is %d", id, value)
 		}
 	}
+	if value, _ := settings.Value(http2.SettingNoRFC7540Priorities); value != 1 {
+		t.Error("it does not decline the old priorities")
+	}
 }
 
 func TestARenewedLocalCertificateHasANewKey(t *testing.T) {
-	testkit.KnownIssue(t, `^the key is the same$`, "links pin the pages' key, where Caddy makes one for each certificate")
 	a, now := newLocalAuthority(localSite), time.Now()
 	keyAt := func(at time.Time) []byte {
 		return testkit.Must(x509.ParseCertificate(testkit.Must(a.issue("192.0.2.1", at)).Certificate[0])).RawSubjectPublicKeyInfo
 	}
 	if bytes.Equal(keyAt(now), keyAt(now.Add(localLeafRenewal))) {
 		t.Error("the key is the same")
+	}
+}
+
+func TestThePinOfALocalRootAdmitsOnlyItsOwnChains(t *testing.T) {
+	own, other := newLocalAuthority(localSite), newLocalAuthority(Config{Seed: identity.Seed{2}})
+	pin := localSite.Seed.Pin()
+	for week := range 20 {
+		now := time.Unix(1.8e9, 0).Add(time.Duration(week) * 30 * 7 * day)
+		good, bad := testkit.Must(own.issue("a.test", now)).Certificate, testkit.Must(other.issue("a.test", now)).Certificate
+		if err := checkPin(pin, good...); err != nil {
+			t.Errorf("at %v: %v", now, err)
+		}
+		damaged := bytes.Clone(good[1])
+		damaged[len(damaged)-1-3*week] ^= 1
+		for name, chain := range map[string][][]byte{
+			"another root": bad, "another's leaf": {bad[0], good[1]}, "no issuer": good[:1], "a damaged signature": {good[0], damaged},
+		} {
+			if checkPin(pin, chain...) == nil {
+				t.Errorf("at %v a chain with %s passes", now, name)
+			}
+		}
 	}
 }

@@ -15,6 +15,7 @@ import (
 
 	quicgo "github.com/apernet/quic-go"
 	"github.com/apernet/quic-go/http3"
+	"golang.org/x/net/http2"
 
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/cover/h3conn"
@@ -126,6 +127,12 @@ func (s *Server) serveTLS() error {
 		negotiateAsCaddy(tlsConfig)
 	}
 	s.overTCP.TLSConfig = tlsConfig.Clone()
+	if s.site.hasLocalAuthority() {
+		// Caddy has this HTTP/2 in place of the standard library's, and it announces one more setting.
+		if err := http2.ConfigureServer(s.overTCP, nil); err != nil {
+			return err
+		}
+	}
 	if s.transport != nil {
 		if err := s.serveHTTP3(tlsConfig); err != nil {
 			return err

@@ -32,7 +32,7 @@ func verifyChain(chain [][]byte, t carrier.Target, roots *x509.CertPool) error {
 		return err
 	}
 	if t.Pin != (carrier.Pin{}) {
-		if carrier.PinOf(leaf.RawSubjectPublicKeyInfo) != t.Pin {
+		if carrier.PinOf(leaf.RawSubjectPublicKeyInfo) != t.Pin && !hasPinnedRoot(leaf, chain[1:], t.Pin) {
 			return errors.New("its key does not match the pin")
 		}
 		return nil

@@ -157,7 +157,7 @@ func (s secrets) MirrorKey(account fleet.Account) fleet.MirrorKey {
 	return fleet.MirrorKeyOf(s.Secret("mirror"), account)
 }
 
-// PagesSeed gives the key of the pages' self-signed certificate, which commands can therefore pin.
+// PagesSeed gives the key of the root of the pages' own certificates, which commands can therefore pin.
 func (s secrets) PagesSeed() identity.Seed {
 	return identity.Seed(fleet.DeriveKey(s.Secret("links"), "pages certificate"))
 }

@@ -65,7 +65,6 @@ type Accounts struct {
 	Host   fleet.Mirror // where the public finds its pages
 	Listen netip.AddrPort
 	acme   string // the name to get a certificate for
-	pinned string // the name at which links expect the service's own key
 }
 
 // PlanAccounts returns how to serve pages at host, which may be a CDN's. If that is zero, it chooses a port of the server.
@@ -94,9 +93,6 @@ func (s *Server) PlanAccounts(a *authority.Authority, host fleet.Mirror, alone b
 		plan.acme = u.Hostname()
 	} else if isDirect {
 		plan.Host.Pin = a.PagesSeed().Pin()
-		if isName {
-			plan.pinned = u.Hostname()
-		}
 	}
 	if own == s.Addr && s.behindNAT() {
 		plan.Listen = netip.AddrPortFrom(netip.PrefixFrom(own, 0).Masked().Addr(), port)
@@ -158,8 +154,6 @@ func (s *Server) WriteAccounts(network string, plan Accounts) error {
 	flags := "--pages-listen " + plan.Listen.String()
 	if plan.acme != "" {
 		flags += " --pages-acme " + plan.acme
-	} else if plan.pinned != "" {
-		flags += " --pages-name " + plan.pinned
 	}
 	if s.HasAccounts() {
 		_, err := s.run(fmt.Sprintf(`sed -i 's|^PAGES_FLAGS=.*|PAGES_FLAGS="%s"|' %s`, flags, accountsFlags))
