@@ -129,7 +129,7 @@ func (s *Server) serveTLS() error {
 	s.overTCP.TLSConfig = tlsConfig.Clone()
 	if s.site.hasLocalAuthority() {
 		// Caddy has this HTTP/2 in place of the standard library's, and it announces one more setting.
-		if err := http2.ConfigureServer(s.overTCP, nil); err != nil {
+		if err := http2.ConfigureServer(s.overTCP, nil); err != nil { //nolint:staticcheck // its successor lacks that setting
 			return err
 		}
 	}
