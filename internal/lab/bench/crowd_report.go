@@ -133,6 +133,7 @@ func (r *PeopleReport) Markdown() string {
 	for _, tunnel := range r.Tunnels {
 		fmt.Fprintf(&out, "## %s\n\n", tunnel)
 		r.writeVerdicts(&out, tunnel)
+		r.writeCauses(&out, tunnel)
 		r.writeRows(&out, tunnel, "circumstance", circumstances)
 		r.writeRows(&out, tunnel, "class", classes())
 	}

@@ -57,6 +57,7 @@ type User struct {
 	fetches, floors []load.Sample // of the same fetches
 	settled         []load.Sample
 	pages           []load.Sample
+	lives           []*life // of its carriers
 }
 
 func (g *Group) String() string { return fmt.Sprintf("%s-%s-%d-%d", People, g.Tunnel, g.Seed, g.First) }
@@ -115,7 +116,7 @@ func (g *Group) run(ctx context.Context, dir string) error {
 		return errors.Join(err, readErr)
 	}
 	g.Verdicts = new(checker.Check())
-	return err
+	return errors.Join(err, g.readLives(filepath.Join(dir, testbed.HistoryFile)))
 }
 
 // play starts each user's client in turn. The load begins as soon as its port is open, so every user is a newcomer.
