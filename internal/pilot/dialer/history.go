@@ -266,7 +266,7 @@ func (h *History) works(c *pool.Carrier) {
 	delete(h.demerit, ways.Place{Addr: c.Relay.Addr})
 	delete(h.demerit, ways.PlaceOf(&c.Relay))
 	if overUDP(c.Kind) {
-		h.udp = udpLoss{}
+		h.udp = udpLoss{passed: c.Heard}
 	}
 }
 

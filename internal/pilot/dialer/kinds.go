@@ -28,8 +28,8 @@ const (
 	// That is only where flows freeze and a lone carrier was lost, since a blocked relay is then far likelier than blocked UDP.
 	costLossy = 1.2
 	// When the carriers over UDP have fallen silent together, a dial over TCP gets past a block of UDP as well as one of their
-	// relays. So TCP has the lead, unless more SYNs than heavyLoss go unanswered. Then costSilent leaves UDP only the first quick dial.
-	heavyLoss, costSilent = 0.4, 1
+	// relays. So TCP has the lead, unless more SYNs than heavyLoss go unanswered. Then costSilent gives it the second quick dial.
+	heavyLoss, costSilent = 0.4, 0.4
 	// costDeaf is added for a kind whose dial would be given up before its answer could come.
 	costDeaf = 2
 	// mereChance is how unlikely loss must be to explain a kind's silence, before an outage leaves it.
@@ -322,7 +322,7 @@ func (s *Situation) spareKind(hopeful int) (kind carrier.Kind) {
 		case trying:
 		case blocked && retry <= s.Now && hopeful >= 2:
 			return kind
-		case !blocked && s.advised(kind) && (canSpare || s.answered(kind)):
+		case !blocked && s.advised(kind) && (canSpare || s.answered(kind) && (!overUDP(kind) || s.udp() == udpWorks)):
 			return kind
 		}
 	}

@@ -1,9 +1,11 @@
 package dialer
 
 import (
+	"math"
 	"slices"
 	"time"
 
+	"larchway.example/larchway/internal/advice"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/pilot/pool"
@@ -12,11 +14,16 @@ import (
 
 // When a network begins to block UDP, all the carriers over it fall silent together. Where nothing freezes, the
 // first carrier over TCP lasts, and the spares beside it show that UDP is blocked. Where flows freeze it may not,
-// so the client goes by the silence itself, and takes TCP to the relays that it knows not to freeze.
-// See journal/bugs/dials-after-udp-is-lost.md.
+// so the client goes by the silence itself, and takes TCP to relays that are known not to freeze. The relays of the
+// silent carriers are such, but it may be they that are blocked, so an unused one that the fleet vouches for comes first.
+// See journal/bugs/dials-after-udp-is-lost.md and journal/bugs/dials-spent-on-burned-relays.md.
 
 // together is how far apart two carriers can last have been heard, if one fault silenced both.
 const together = 2 * time.Second
+
+// refugeDoubt is how unlikely loss must be to explain why the silent carriers' relays have ignored TCP too,
+// before they are taken for blocked. Until then they have every second dial over TCP.
+const refugeDoubt = 0.3
 
 // A udpState is what has become of UDP since a carrier over it last came up.
 type udpState uint8
@@ -32,6 +39,8 @@ type udpLoss struct {
 	state udpState
 	// relays are those of the silent carriers, until each has had a dial over TCP.
 	relays []ways.Place
+	// passed is when a carrier over UDP last came up or back. Those that were silent by then had some other trouble.
+	passed Time
 }
 
 func overUDP(kind carrier.Kind) bool { return kind.Transport() == carrier.UDP }
@@ -41,7 +50,9 @@ func (l *udpLoss) failed(p *pool.Pool) {
 	if p.Any(func(c *pool.Carrier) bool { return overUDP(c.Kind) && c.Alive() }) {
 		return
 	}
-	lost := slices.DeleteFunc(slices.Clone(p.Carriers), func(c *pool.Carrier) bool { return !overUDP(c.Kind) || !lostTrusted(c) })
+	lost := slices.DeleteFunc(slices.Clone(p.Carriers), func(c *pool.Carrier) bool {
+		return !overUDP(c.Kind) || !lostTrusted(c) || c.Heard < l.passed
+	})
 	var lastHeard Time
 	for _, c := range lost {
 		lastHeard = max(lastHeard, c.Heard)
@@ -53,7 +64,7 @@ func (l *udpLoss) failed(p *pool.Pool) {
 		}
 	}
 	if len(relays) > 1 {
-		*l = udpLoss{state: udpSilent, relays: relays}
+		l.state, l.relays = udpSilent, relays
 	}
 }
 
@@ -68,7 +79,8 @@ func (l *udpLoss) dialled(r *fleet.Relay) bool {
 
 // udp returns the state that the dials go by.
 func (s *Situation) udp() udpState {
-	if state := s.History.udp.state; state != udpWorks && s.Freezes() {
+	// A carrier over TCP that has fallen silent young has most likely frozen, though an outage leaves nothing to prove that by.
+	if state := s.History.udp.state; state != udpWorks && (s.Freezes() || state == udpLost && s.History.shortLived > 0) {
 		return state
 	}
 	return udpWorks
@@ -83,22 +95,58 @@ func (s *Situation) flees(w *want) bool {
 	return s.udp() == udpLost || s.udp() == udpSilent && s.byChance(w.Dial.Kind) > mereChance
 }
 
-// refuge returns the relay of a silent carrier, if w flees and one is left.
+// refuge returns the relay of a silent carrier, if w flees and should go there.
 func (s *Situation) refuge(w *want) *fleet.Relay {
 	if !s.flees(w) {
 		return nil
 	}
-	var best *fleet.Relay
-	relays := s.Directory.Relays()
+	r := s.bestRefuge(w)
+	if r == nil {
+		return nil
+	}
+	refuges, others, byChance := 0, 0, 1.0
+	for _, t := range s.History.tries {
+		if t.refuge {
+			refuges, byChance = refuges+1, byChance*(1-s.telling(t))
+		} else if !overUDP(t.Kind) {
+			others++
+		}
+	}
+	free, _ := s.best(w)
+	vouched := free != nil && s.worksSomehow(free.Addr) && !s.SingledOut(free.Addr)
+	switch {
+	case vouched && s.SingledOut(r.Addr):
+	case s.udp() == udpLost:
+		return r
+	case byChance < refugeDoubt:
+	case others > refuges, others == refuges && !vouched:
+		return r
+	}
+	return nil
+}
+
+// bestRefuge returns the likeliest of the silent carriers' relays that are left. When UDP is blocked
+// for all of a network, the fleet finds them blocked first, so its word only puts them last.
+func (s *Situation) bestRefuge(w *want) (best *fleet.Relay) {
+	const probing, singledOut = 2, 4
+	lowest, relays := math.MaxInt, s.Directory.Relays()
 	for i := range relays {
 		r := &relays[i]
 		_, offered := r.Endpoint(w.Dial.Kind)
-		if !offered || !slices.Contains(s.History.udp.relays, ways.PlaceOf(r)) || s.SingledOut(r.Addr) || len(s.routes(r.Addr)) <= w.uplink {
+		if !offered || !slices.Contains(s.History.udp.relays, ways.PlaceOf(r)) || len(s.routes(r.Addr)) <= w.uplink {
 			continue
 		}
-		// The flow that probes for the link's return is the last to be given up.
-		if old := s.carrierTo(r); best == nil || old == nil || !old.Probing() && s.carrierTo(best) != nil {
-			best = r
+		cost := 0
+		if old := s.carrierTo(r); old != nil && old.Probing() {
+			cost = probing // the flow that probes for the link's return is the last to be given up
+		} else if old != nil {
+			cost = 1
+		}
+		if s.SingledOut(r.Addr) {
+			cost += singledOut
+		}
+		if cost <= lowest && s.Directory.Advice(r.Addr, w.Dial.Kind).Verdict != advice.Blocked {
+			best, lowest = r, cost
 		}
 	}
 	return best

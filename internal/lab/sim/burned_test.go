@@ -1,0 +1,63 @@
+package sim
+
+import (
+	"errors"
+	"net/netip"
+	"slices"
+	"testing"
+
+	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/lab/load"
+)
+
+// As in a storm, all the relays of a client in its first minute are burned at once. That looks like
+// a block of UDP, and it has one dial. See journal/bugs/dials-spent-on-burned-relays.md.
+func TestAYoungClientWhoseRelaysAreBurnedDialsOneThatTheFleetVouchesFor(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	const seeds, others = 16, 20
+	var long []float64
+	for seed := range uint64(seeds) {
+		score := must(Row{Name: "storm", network: "clean,freeze=50%", play: func(r *trial) {
+			r.shareAdvice()
+			for range others {
+				c := r.addClient(r.Random.Perm(len(r.exits)))
+				c.start(false)
+				must(c.run.connect(load.Message)).Ask(messageSize, firstDownload, func() {})
+			}
+			r.Run(10 * second)
+			browse(period{20 * second, 30 * second}, 10*second, burnInUse(0))(r)
+		}}.Try(seed+1, false, Options{}))
+		testkit.Check(t, errors.Join(score.Broken...))
+		if stall := slices.Max(score.Samples[Stall]); stall > 5 {
+			long = append(long, stall)
+		}
+	}
+	if len(long) > 1 {
+		t.Fatalf("a stream stood for over 5 s in %d of %d seeds: %.0f s", len(long), seeds, long)
+	}
+}
+
+// With no advice, one dial over TCP to a silent relay tells a block of UDP from a block of those relays.
+func TestALoneClientSpendsOneDialOnItsBurnedRelays(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		score := must(Row{Name: "storm", network: "clean,freeze=50%", play: func(r *trial) {
+			r.warm(settled)
+			burned, wasted, back := r.inUse(), 0, false
+			r.onEvent = func(e report.Event) {
+				back = back || e.Name == report.CarrierUp
+				if e.Name == report.Dial && !back && slices.Contains(burned, netip.MustParseAddrPort(e.Relay)) {
+					wasted++
+				}
+			}
+			r.begin()
+			burnInUse(0)(r)
+			if r.end(10 * second); wasted > 1 {
+				t.Errorf("seed %d: %d dials went to the burned relays", seed+1, wasted)
+			}
+		}}.Try(seed+1, false, Options{}))
+		testkit.Check(t, errors.Join(score.Broken...))
+	}
+}
