@@ -24,7 +24,7 @@ The storm on `field` has `--sessions 2000 --fetch-gap 3s` and seed 88102. Each c
 
 P4 now holds on `field`. Three figures there are worse, and none is traced.
 
-- A few sessions stand for 20 s with no carrier. That is the length of the watch, so the stall may be longer. A guess is the dialer's turn to TCP at relays that it has proved, which wastes dials when those relays are blocked.
+- A few sessions stand for 20 s with no carrier. That is the length of the watch, so the stall may be longer. A guess is the dialer's turn to TCP at relays that it has proved, which wastes dials when those relays are blocked. [That was so](bugs/dials-spent-on-burned-relays.md).
 - More healthy carriers are closed. A guess is the thinner probing of a late link.
 - More fetches fail.
 
