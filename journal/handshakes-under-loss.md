@@ -90,3 +90,17 @@ relay has not acknowledged, and nothing if the relay has both. We did not time t
 
 On an uplink of 48 kbit/s the halves of a hello arrive 0.2 s apart, and the dial takes that for loss. We tried withdrawing that verdict once both first copies were acknowledged (commit c40fade8).
 A cold start's median went from 6.1 to 5.8 s over three runs, where the third release has 4.8, and a stream still stood for 6 s in one. It was not kept. Most of the flood is the second dial's hello, which goes six times.
+
+## A single shot
+
+An outage's dial is often a single shot: it is given up after 0.9 s, before its first repeat, since a repeat could count as a second flow. A young client's next dial can then be 29 s away.
+A hop whose gates were all blocked in its first minute lost that shot in 1 of 30 runs at 30% loss, and in 4 of 9 on a busier day. Its users then stood for 30 to 40 s.
+
+| Copies of the hello. Real dials, 100 ms, 30% loss each way | Dials | Unanswered after 0.9 s | Up within a second |
+|---|---|---|---|
+| Two, as before | 1,800 | 4.8% | 67% |
+| **Three** | 1,800 | 1.6% | 77% |
+| Four | 1,200 | 0.6% | 81% |
+
+Each copy costs about 1.7 KB of a freeze allowance at that loss, and a rescue may land on a relay that freezes, so four were not taken. The third goes only in a patient dial of a session that has measured loss.
+Letting the dial repeat itself was weighed and not built: its repeat would take the place in which an old flow finds the end of a blackout, and blackouts are the commoner fault.

@@ -107,7 +107,7 @@ type Options struct {
 	// from the start. Otherwise it does so once it has lost one itself.
 	Lossy bool
 	// Lossless says that other carriers are losing nothing. A Patient dial then sends
-	// its hello once, as a browser does, and otherwise twice.
+	// its hello once, as a browser does. Otherwise it sends it twice, or three times if the link is Lossy.
 	Lossless bool
 	// Early lets a quic dial return a round trip sooner: once the relay has
 	// proved who it is, and before it has accepted the secret. Messages sent at

@@ -363,8 +363,10 @@ func (h *handshake) send(datagram []byte, _ netip.AddrPort) {
 	} else if len(needed) > 0 {
 		h.lastSent = time.Now()
 		h.write(needed)
-		if (h.options.Patient && !h.options.Lossless || h.lossy) && !h.options.Lean && opening {
-			h.write(needed) // a patient dial's stands for the repeats that it leaves out
+		if opening {
+			for range h.helloCopies() - 1 {
+				h.write(needed)
+			}
 		}
 	}
 	if opening {
@@ -387,6 +389,20 @@ func (h *handshake) send(datagram []byte, _ netip.AddrPort) {
 			notify(h.sentRequest)
 		}
 	}
+}
+
+// helloCopies returns how often each datagram of the first hello is sent. A Patient dial's copies stand for
+// the repeats that it leaves out. It may be given up before its first repeat, with the next dial half a minute away.
+func (h *handshake) helloCopies() int {
+	switch o := h.options; {
+	case o.Lean:
+		return 1
+	case o.Patient && o.Lossy:
+		return 3
+	case o.Patient && !o.Lossless, h.lossy:
+		return 2
+	}
+	return 1
 }
 
 // needed returns the part of a datagram that is worth sending. An Initial packet

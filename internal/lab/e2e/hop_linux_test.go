@@ -226,15 +226,8 @@ func TestUsersOutlastTheBlockingOfAHopsGates(t *testing.T) {
 	bedtest.NeedNamespaces(t)
 	c := domestic.Config{Users: 1, For: 30 * time.Second, Block: true}
 	c.Binary, c.Seed, c.Policy = bedtest.Binary(t), 1, must(middlebox.Parse("lossy"))
-	c.Dir = filepath.Join(t.ArtifactDir(), "run")
 	result := must(domestic.Run(t.Context(), c))
-	testkit.Check(t, result.Corruption())
-	lostFifthDial := bytes.Contains(must(os.ReadFile(filepath.Join(c.Dir, "u1.events.jsonl"))), []byte(`"dial_failed","carrier":5,`))
-	if err := result.Err(); err != nil && lostFifthDial && result.Streams.Broken == 0 {
-		testkit.KnownFailure(t, "a young hop whose next dial is lost waits out its first minute", err.Error())
-	} else {
-		testkit.Check(t, err)
-	}
+	testkit.Check(t, result.Err())
 	t.Logf("the longest fetch took %v", result.Waits[load.Fetch].Max)
 	switch stall := time.Duration(result.Download.LongestStall); {
 	case stall > load.DefaultTimeout:

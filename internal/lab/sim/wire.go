@@ -171,8 +171,12 @@ func (c *wire) dialQUIC(out pilot.Output) {
 			}))
 		}
 	}
-	if out.Patient && !out.Lean && !out.Lossless {
-		packets += 2 // its hello goes twice, and is answered once
+	switch {
+	case !out.Patient || out.Lean:
+	case out.Lossy:
+		packets += 4 // its hello goes three times, and is answered once
+	case !out.Lossless:
+		packets += 2
 	}
 	attempt()
 	first, longest := 300*time.Millisecond, time.Second
