@@ -37,6 +37,21 @@ Each group has since been given a tenth more, which has not been measured. Nor d
 
 The surprise is those who lose UDP during their visit: 33% and 43% of their fetches failed, against 2% where it was blocked from the start. The cause is [the client's choice of dials](bugs/dials-after-udp-is-lost.md).
 
+## After the one controller
+
+These are of 70 users on 32 cores, alternating between 66f486e9 and 1aecd69c, with seeds 88201, 88202 and 88203. Three of the six runs were just invalid, with the cores 85 to 87% busy.
+
+| | 66f486e9 | 1aecd69c |
+|---|---|---|
+| Failed fetches, % | 1.78, 6.60, 3.29 | 0.47, 2.37, 1.52 |
+| Fetch p50, ms | 503, 487, 456 | 427, 413, 421 |
+| Fetch p99, ms. The limit was 733, 2,034 and 853 | failed in all | 12,242, failed, failed |
+| Median download, Mbit/s | 6.1, 6.2, 6.1 | 5.4, 5.4, 5.0 |
+| Breaches of P4's progress | about 2,000 in each | 39, 1,094, 42 |
+
+With 1aecd69c, those whose UDP passed had a p99 of 2.0, 1.2 and 2.5 s, and those with no UDP and no proxy 5.2, 21 and 5.3 s. Those who lost UDP failed 10.3% of their fetches in the first seed, and none in the others.
+Those with no UDP behind a proxy failed 0.3, 38 and 18%, which decided the number.
+
 ## Testing it from outside
 
 | What was tried | Result |
