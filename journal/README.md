@@ -684,6 +684,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [A retired exit keeps the key that assigns relays](bugs/a-retired-exits-key.md)
 - [Carriers went round a PPP VPN](bugs/carriers-pass-a-ppp-vpn.md)
 - [Fetches took seconds behind a box that reassembles TCP](bugs/a-box-that-reassembles.md)
+- [A relay sent five copies of each segment on a link that loses nothing](bugs/five-copies-on-a-clean-link.md)
 - [A review of the changed tests of `--tun` and of cut streams](review-of-changed-device-tests.md)
 - [A fourth reading of changed tests](a-fourth-reading-of-changed-tests.md)
 - [A fifth reading of changed tests](a-fifth-reading-of-changed-tests.md)
