@@ -280,6 +280,7 @@ func (x *Exit) closeThen(linger func()) {
 		if linger(); x.fleet != nil {
 			x.fleet.Close()
 		}
+		x.stopRefusing()
 	})
 }
 

@@ -43,6 +43,7 @@ func (x upgradable) Yield(to *upgrade.Link) {
 	x.handOverLedgers()
 	to.Send(kindAwaited, others)
 	to.SendJSON(kindPredecessors, x.lineage())
+	x.stopRefusing()
 	x.wg.Go(x.finish)
 }
 

@@ -28,6 +28,7 @@ type settings struct {
 	mu          sync.Mutex
 	rules       *firewall.Rules // on the sockets
 	rulesFault  error
+	refuser     firewall.Refuser
 	denials     denials
 	firstCaught atomic.Bool // the settings that came with the first catching up are in effect
 	listening   atomic.Bool // see listenForLaterExits
@@ -111,7 +112,20 @@ func (x *Exit) attach(rules firewall.Rules) error {
 	if err != nil {
 		return fmt.Errorf("its firewall leaves a port open: %w", err)
 	}
+	if x.node.Addr().Addr().IsLoopback() {
+		return nil // no scan comes there
+	}
+	if err := x.settings.refuser.Follow(rules, own); err != nil {
+		return fmt.Errorf("a scan can tell its silent ports from closed ones: %w", err)
+	}
 	return nil
+}
+
+// stopRefusing is for a process that no longer follows the fleet, and so would refuse new nodes.
+func (x *Exit) stopRefusing() {
+	x.settings.mu.Lock()
+	defer x.settings.mu.Unlock()
+	x.settings.refuser.Close()
 }
 
 // isFamiliar reports whether an address is one of the network's own. Only a relay's trunk shows where it sends from, if its records do not.

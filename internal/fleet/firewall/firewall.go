@@ -3,6 +3,7 @@
 // The rules follow from the nodes' signed settings, and the exit puts them on its own sockets
 // as kernel filters. So they always fit the address that it has bound, and change as the fleet does.
 // Recent kernels filter a TCP socket only for a process with CAP_NET_ADMIN.
+// A filter can only drop, so a [Refuser] answers strangers as the machine's closed ports do.
 // The ports check their callers' keys with or without them.
 package firewall
 
@@ -23,6 +24,9 @@ type Rules struct {
 	Trunks  Rule // its own port, UDP
 	Mesh    Rule // its own port, TCP
 	Control Rule // two above, TCP
+	// Known has every source that is or was the network's. A port that does not admit one is silent to
+	// it, and never refuses it, since a node takes a refusal for a sign that the exit has died.
+	Known Rule
 	// Unplaced are the nodes whose sources are not all known, so that their ports are left open.
 	Unplaced []fleet.NodeID
 }
@@ -39,7 +43,9 @@ func For(exit netip.Addr, s *nodefile.Settings, records *ledger.Ledger) (rules R
 	admitted, open := map[fleet.Role]Rule{}, map[fleet.Role]bool{}
 	// A retired exit that comes back would serve by its old records until it hears of its retirement, at a control port.
 	var former Rule
+	rules.Known = slices.Concat(Localhost, s.OperatorFrom)
 	consider := func(id fleet.NodeID, role fleet.Role, sources fleet.Sources) {
+		rules.Known = append(rules.Known, sources.Ranges...)
 		switch {
 		case records.Retired(id):
 			if role == fleet.RoleExit && !records.Seized(id) {

@@ -68,7 +68,6 @@ func TestAScanFindsThePagesToBeAnOrdinaryServersSecondSite(t *testing.T) {
 }
 
 func TestAFullScanCannotTellTheExitsPortsFromClosedOnes(t *testing.T) {
-	testkit.KnownIssue(t, `^an exit's port is silent, and its neighbour refuses$`, "a socket's filter can drop a stranger's packet, but cannot refuse it")
 	w := newWorld(t)
 	w.addServer(1, false)
 	w.setUp("ada@" + first)

@@ -10,6 +10,8 @@ import (
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
 	"golang.org/x/sys/unix"
+
+	"larchway.example/larchway/internal/sys/nft"
 )
 
 const (
@@ -105,7 +107,7 @@ func (l layout) chains() []chain {
 // raiseFirewall makes the firewall as it should be.
 // filterWas is as for loosenFilter, whose result it returns.
 func raiseFirewall(l layout, filterWas string) (string, error) {
-	c, err := nftables.New(nftables.WithSockOptions(widen))
+	c, err := nftables.New(nftables.WithSockOptions(nft.Widen))
 	if err != nil {
 		return filterWas, err
 	}

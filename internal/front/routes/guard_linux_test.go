@@ -27,6 +27,7 @@ import (
 	ft "larchway.example/larchway/internal/front/fronttest"
 	"larchway.example/larchway/internal/front/names"
 	"larchway.example/larchway/internal/lab/netns"
+	"larchway.example/larchway/internal/sys/nft"
 )
 
 func flushRuleset() error {
@@ -89,7 +90,7 @@ func TestAMachineMayHaveManyBridges(t *testing.T) {
 	}
 	probe := testkit.Must(unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW, unix.NETLINK_NETFILTER))
 	defer unix.Close(probe)
-	if unix.SetsockoptInt(probe, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, batchRoom) != nil {
+	if unix.SetsockoptInt(probe, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, nft.BatchRoom) != nil {
 		t.Skip("only the machine's root can enlarge a socket's buffers")
 	}
 	addBridges(t, 300)

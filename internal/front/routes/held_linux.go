@@ -1,7 +1,6 @@
 package routes
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -14,6 +13,8 @@ import (
 	"github.com/google/nftables/expr"
 	"github.com/mdlayher/netlink"
 	"golang.org/x/sys/unix"
+
+	"larchway.example/larchway/internal/sys/nft"
 )
 
 // A heldTable is a second copy of the firewall, which belongs to a socket of the
@@ -32,9 +33,9 @@ var held = &nftables.Table{Family: nftables.TableFamilyINet, Name: "larchway_hel
 
 func holdTable(l layout, extra ...chain) (*heldTable, error) {
 	h := &heldTable{extra: extra}
-	keep := func(socket *netlink.Conn) error { h.socket = socket; return makeOwned(socket, held) }
+	keep := func(socket *netlink.Conn) error { h.socket = socket; return nft.MakeOwned(socket, held) }
 	var err error
-	if h.conn, err = nftables.New(nftables.AsLasting(), nftables.WithSockOptions(widen, keep)); err != nil {
+	if h.conn, err = nftables.New(nftables.AsLasting(), nftables.WithSockOptions(nft.Widen, keep)); err != nil {
 		return nil, fmt.Errorf("a table that no other program can flush needs Linux 5.12: %w", err)
 	}
 	_ = h.socket.SetDeadline(time.Now().Add(checkEvery))
@@ -45,30 +46,6 @@ func holdTable(l layout, extra ...chain) (*heldTable, error) {
 	return h, nil
 }
 
-// makeOwned makes a table, with a flag that package nftables cannot set.
-func makeOwned(socket *netlink.Conn, table *nftables.Table) error {
-	const owner = 2 // NFT_TABLE_F_OWNER
-	attributes, err := netlink.MarshalAttributes([]netlink.Attribute{
-		{Type: unix.NFTA_TABLE_NAME, Data: []byte(table.Name + "\x00")},
-		{Type: unix.NFTA_TABLE_FLAGS, Data: binary.BigEndian.AppendUint32(nil, owner)},
-	})
-	if err != nil {
-		return err
-	}
-	batch := []byte{unix.AF_UNSPEC, unix.NFNETLINK_V0, 0, unix.NFNL_SUBSYS_NFTABLES}
-	if _, err = socket.SendMessages([]netlink.Message{
-		{Header: netlink.Header{Type: unix.NFNL_MSG_BATCH_BEGIN, Flags: netlink.Request}, Data: batch},
-		{
-			Header: netlink.Header{Type: unix.NFNL_SUBSYS_NFTABLES<<8 | unix.NFT_MSG_NEWTABLE, Flags: netlink.Request | netlink.Acknowledge | netlink.Create},
-			Data:   append([]byte{byte(table.Family), unix.NFNETLINK_V0, 0, 0}, attributes...),
-		},
-		{Header: netlink.Header{Type: unix.NFNL_MSG_BATCH_END, Flags: netlink.Request}, Data: batch},
-	}); err == nil {
-		_, err = socket.Receive()
-	}
-	return err
-}
-
 // mend follows the machine's interfaces.
 func (h *heldTable) mend(l layout) error {
 	_ = h.socket.SetDeadline(time.Now().Add(checkEvery)) // if it is closed, what follows says so
@@ -77,7 +54,7 @@ func (h *heldTable) mend(l layout) error {
 
 func (h *heldTable) mendBridged(want []chain) error {
 	if !h.bridge {
-		if err := makeOwned(h.socket, bridgeHeld); err != nil {
+		if err := nft.MakeOwned(h.socket, bridgeHeld); err != nil {
 			return err
 		}
 		h.bridge = true

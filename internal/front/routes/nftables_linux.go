@@ -12,7 +12,6 @@ import (
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
 	"github.com/google/nftables/userdata"
-	"github.com/mdlayher/netlink"
 	"golang.org/x/sys/unix"
 )
 
@@ -50,14 +49,6 @@ func goBack(comment string, matches ...[]expr.Any) rule {
 
 func jump(comment, to string, matches ...[]expr.Any) rule {
 	return rule{comment, append(slices.Concat(matches...), &expr.Verdict{Kind: expr.VerdictJump, Chain: to})}
-}
-
-// batchRoom is for a batch, which is sent whole, and for its echo. Each bridge of the machine takes 2 KB.
-const batchRoom = 32 << 20
-
-// widen makes that room on a socket, as far as this process may.
-func widen(socket *netlink.Conn) error {
-	return errors.Join(socket.SetReadBuffer(batchRoom), socket.SetWriteBuffer(batchRoom))
 }
 
 // fill adds chains to a table, and commits that together with what c has queued.
