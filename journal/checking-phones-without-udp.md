@@ -59,7 +59,7 @@ The two bold rows are known issues. We guess that one controller takes a flow's 
 | `TestManyConnectionsShareFewRawSocketsAndEachHearsItsOwnPeer`, 510 connections for 260 | Yes. It is still ten more than one socket holds. |
 | `TestFetchesAreQuickBehindABoxThatReassembles` | Stricter. It runs longer, excuses no stall, and has a ceiling of 3 s for 20 s. |
 | The `box` hook of the test wire in `usertcp` | Yes. With no box the wire is as it was. |
-| `TestExitsSteerTheCarriersOfALinkThatLosesNothingAndGoOnAfterAFailover` | No, but the first form forbade resets that P3 allows. It now has no stream open at the kill. `TestNoByteIsWrongInAChaosWithNoUDP` has faults of exits under load. |
+| `TestExitsSteerTheCarriersOfALinkThatLosesNothingAndGoOnAfterAFailover` | No, but the first form forbade resets that P3 allows. So it has its fetches and its download across the kill again, and allows only as many failures as the failover has reset streams. |
 | `TestAClientThatLosesUDPKeepsToTCPThoughARelayFreezes`, `TestEachUplinkHasALastTryOfEachSortOfRelay` | Stricter, since the same assertions must now pass. |
 | `TestSixLastShotsReachASlowOrLossyUplink`, now judged by odds | Not for any one run, but the old form passed by luck. Of 200 runs, 8 expired before the change that exposed it and 9 after, which is the 4% that the test allows. With no loss downwards 3 and 5 still expired, so a lost answer is only about half of the cause. |
 | `TestANoticeIsForOneGeneration` | Yes. Only the calls changed. |

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/lab/load"
 	"larchway.example/larchway/internal/lab/testbed"
@@ -47,14 +48,25 @@ func TestExitsSteerTheCarriersOfALinkThatLosesNothingAndGoOnAfterAFailover(t *te
 	bed, client := bedtest.Start(t, "tcp-only,loss=0", config)
 	o := outing{t, bed, client, client.User()}
 	o.works(40 * time.Second)
-	download := func() (steering *testbed.Node) {
-		defer o.play(load.Mix{Downloads: 1})()
-		return o.awaitSteering(bed.Exits)
-	}
-	download().Kill()
+	stop := o.play(load.Mix{Fetches: 5, Downloads: 1})
+	o.awaitSteering(bed.Exits).Kill()
+	o.awaitSteering(bed.Exits)
 	o.works(20 * time.Second)
-	download()
-	o.check(o.judge("P1.whole").Err())
+	stop()
+
+	// A failover resets the streams that had reached their destinations, the download among them. Nothing else may fail.
+	cut := slices.DeleteFunc(must(client.Events(report.StreamReset)), func(e report.Event) bool { return e.Reason != "failover" })
+	failovers := must(client.Events(report.Failover))
+	r := o.judge("P1.whole", "P1.reset", "P3.stated")
+	o.check(r.Corruption())
+	if len(failovers) != 1 || len(cut) == 0 {
+		t.Errorf("there were %d failovers, which reset %d streams", len(failovers), len(cut))
+	}
+	fetches := r.Waits[load.Fetch]
+	const downloads = 1
+	if r.Streams.Broken > int64(len(cut)) || fetches.Failed > len(cut)-downloads || fetches.Count == fetches.Failed {
+		t.Errorf("%d streams broke and %d of %d fetches failed, where the failover reset %d streams", r.Streams.Broken, fetches.Failed, fetches.Count, len(cut))
+	}
 }
 
 // awaitSteering returns one of the exits, once it has paced a thousand packets.
