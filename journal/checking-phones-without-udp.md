@@ -12,7 +12,7 @@ Each trial had a new phone, six relays with the TCP helper and two exits, with e
 |---|---|---|
 | A session stood for good when its relays went back to the fourth release in place | That release drops a packet that has a care. Only a receipt ended the cares, and none could come | A relay that has owed a report for 2 s gets no cares. The download then stood for under 2 s |
 | `lab chaos` had never run either design | Its relays had no TCP helper | They have one where UDP is blocked |
-| After its relays were upgraded and their helpers restarted, a phone uploaded at 0.1 to 0.2 Mbit/s, where one that had lost only two carriers had 3.7 | Three carriers that end after asking to skip make the client suspect its network, even if their relays never answered | Open. The carrier should tell the pilot once a relay has begun its test, and only those should count |
+| After its relays were upgraded and their helpers restarted, a phone uploaded at 0.1 to 0.2 Mbit/s, where one that had lost only two carriers had 3.7 | Three carriers that end after asking to skip make the client suspect its network, even if their relays never answered | Fixed. The carrier tells the pilot once a relay has begun its test, and only those count |
 
 ## Faults, releases and switches
 

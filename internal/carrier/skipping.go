@@ -9,7 +9,8 @@ type Skipping uint8
 // The states. A carrier begins with SkipOff, and may go through the others in any order.
 const (
 	SkipOff     Skipping = iota
-	SkipAsked            // the relay will test the path at the next loss
+	SkipAsked            // the relay has not answered, and one that cannot skip never will
+	SkipTesting          // it will test the path at the next loss
 	SkipOn               // expendable messages are no longer resent
 	SkipProven           // the same, and the carrier has outlived a skipped hole
 	SkipRefused          // the path does not allow it
@@ -17,6 +18,9 @@ const (
 
 // Loses reports whether the carrier may lose the client's expendable messages.
 func (s Skipping) Loses() bool { return s == SkipOn || s == SkipProven }
+
+// Pending reports that the carrier has asked, and awaits the outcome.
+func (s Skipping) Pending() bool { return s == SkipAsked || s == SkipTesting }
 
 // A Skipper is a Conn that can ask its relay to skip. It never does unless it is allowed to.
 type Skipper interface {

@@ -13,7 +13,7 @@ import (
 
 const (
 	// A network may cut a carrier off for its test. It is suspected of that once so many
-	// have failed after asking, within suspectFor, while none has outlived a skipped hole.
+	// have failed after their relays began one, within suspectFor, while none has outlived a skipped hole.
 	suspectAfter, suspectFor = 3, 10 * time.Minute
 	// A network that has refused the test is not asked again for so long.
 	refusedFor = 24 * time.Hour
@@ -82,7 +82,7 @@ func (p *Pilot) skipsElsewhere(s *skipper) bool {
 func (p *Pilot) planSkipping(now Time) {
 	for id, s := range p.skippers {
 		l := p.link(id)
-		s.failed = (l == nil || !l.Alive()) && s.state != carrier.SkipOff
+		s.failed = (l == nil || !l.Alive()) && s.state != carrier.SkipOff && s.state != carrier.SkipAsked
 	}
 	for _, l := range p.links {
 		s := p.skippers[l.ID]

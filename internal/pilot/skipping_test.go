@@ -29,9 +29,9 @@ func TestANetworkThatRefusesSkippingIsRememberedAcrossARestart(t *testing.T) {
 }
 
 func TestCarriersThatFailAfterAskingToSkipMakeTheNextOnesRefrain(t *testing.T) {
-	for first, may := range map[carrier.Skipping]bool{carrier.SkipAsked: false, carrier.SkipProven: true} {
+	for first, may := range map[carrier.Skipping]bool{carrier.SkipAsked: true, carrier.SkipTesting: false, carrier.SkipProven: true} {
 		w := newWorld(t, "tcp-only,loss=0", 1).settle()
-		w.tellOfSkipping(first, carrier.SkipAsked, carrier.SkipAsked)
+		w.tellOfSkipping(first, carrier.SkipTesting, carrier.SkipTesting)
 		w.fault("reset")
 		w.mustFetch(100, 2*time.Minute)
 		if w.Pilot.MaySkip(w.Clock()) != may {

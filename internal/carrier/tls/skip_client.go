@@ -72,7 +72,7 @@ func (s *stream) offerUndoing(next *bundle) {
 // askToSkip follows a write. On a system that gives no readings it asks anyway, which changes nothing until a loss.
 func (s *stream) askToSkip() {
 	state := s.skipping()
-	if s.user.Load() == nil || !s.socket.inKernel() || state != carrier.SkipOff && (state != carrier.SkipAsked || s.askedAtOnce) {
+	if s.user.Load() == nil || !s.socket.inKernel() || state != carrier.SkipOff && (!state.Pending() || s.askedAtOnce) {
 		return
 	}
 	g := &s.governor
@@ -101,7 +101,7 @@ func (s *stream) toldOfSkipping(payload []byte) {
 	case usertcp.SkipOff:
 		s.setSkipping(carrier.SkipOff)
 	case usertcp.SkipTesting:
-		s.setSkipping(carrier.SkipAsked)
+		s.setSkipping(carrier.SkipTesting)
 	case usertcp.SkipOn:
 		if !s.skipping().Loses() {
 			s.setSkipping(carrier.SkipOn)

@@ -20,7 +20,6 @@ func TestCarriersThatWereNeverTestedDoNotStopSkipping(t *testing.T) {
 	t.Parallel()
 	bedtest.NeedNamespaces(t)
 	bedtest.Need(t, "setpriv")
-	testkit.KnownIssue(t, `the upload had only`, "a phone stops asking for skipping if it loses three carriers whose relays never offered it")
 	config := testbed.Config{NetworkConfig: testbed.NetworkConfig{Seed: 1, Relays: 6, Phones: true}}
 	bed, client := bedtest.Start(t, "tcp-only,loss=10%", config)
 	awaitService := func() {
@@ -49,10 +48,7 @@ func TestCarriersThatWereNeverTestedDoNotStopSkipping(t *testing.T) {
 	}
 	must(bed.Box.Fault("reset"))
 	awaitService()
-	switch mbit := upload(15 * time.Second); {
-	case mbit == 0:
-		t.Fatal("the upload did not move, which is worse than the known issue")
-	case mbit < 1:
+	if mbit := upload(15 * time.Second); mbit < 1 {
 		t.Fatalf("the upload had only %.2f Mbit/s", mbit)
 	}
 }
