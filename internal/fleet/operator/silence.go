@@ -8,14 +8,16 @@ import (
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/fleet/directory"
 	"larchway.example/larchway/internal/fleet/firewall"
+	"larchway.example/larchway/internal/sys/sockerr"
 )
 
-// errMayBeShutOut marks a silence that the exit's firewall would explain as well as its death.
+// errMayBeShutOut marks a silence or a refusal that the exit's firewall would explain as well as its death.
 var errMayBeShutOut = errors.New("its firewall may not admit this computer's address")
 
 // explain adds what the folder knows to the error of a call to an exit.
 func explain(exit *authority.Node, err error) error {
-	if !errors.Is(err, directory.ErrNoAnswer) || exit.Settings == nil {
+	unheard := errors.Is(err, directory.ErrNoAnswer) || errors.Is(err, sockerr.ConnRefused)
+	if !unheard || exit.Settings == nil {
 		return err
 	}
 	admitted := firewall.Operators(exit.Settings)

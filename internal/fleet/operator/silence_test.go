@@ -3,13 +3,13 @@ package operator
 import (
 	"net/netip"
 	"strings"
-	"syscall"
 	"testing"
 
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/fleet/directory"
 	"larchway.example/larchway/internal/fleet/nodefile"
+	"larchway.example/larchway/internal/sys/sockerr"
 )
 
 func TestAnExitThatMayHaveShutTheOperatorOutIsNotCalledDown(t *testing.T) {
@@ -24,7 +24,9 @@ func TestAnExitThatMayHaveShutTheOperatorOutIsNotCalledDown(t *testing.T) {
 		"all are silent":       {home, directory.ErrNoAnswer, directory.ErrNoAnswer, nil, HealthUnknown, true},
 		"the other sees it":    {home, directory.ErrNoAnswer, nil, []fleet.NodeID{1}, HealthUnknown, true},
 		"the other does not":   {home, directory.ErrNoAnswer, nil, nil, HealthDown, true},
-		"its machine refuses":  {home, syscall.ECONNREFUSED, directory.ErrNoAnswer, nil, HealthDown, false},
+		"its machine refuses":  {home, sockerr.ConnRefused, directory.ErrNoAnswer, nil, HealthUnknown, true},
+		"it refuses, unseen":   {home, sockerr.ConnRefused, nil, nil, HealthDown, true},
+		"an open one refuses":  {nil, sockerr.ConnRefused, directory.ErrNoAnswer, nil, HealthDown, false},
 		"it admits everywhere": {nil, directory.ErrNoAnswer, directory.ErrNoAnswer, nil, HealthDown, false},
 	} {
 		exit := &authority.Node{ID: 1}
