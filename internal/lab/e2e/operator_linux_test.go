@@ -6,8 +6,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net"
 	"net/netip"
+	"syscall"
 	"testing"
 	"time"
 
@@ -28,15 +28,14 @@ func TestTheOperatorWorksThroughTheirOwnTunnel(t *testing.T) {
 		_, err := through(o.client.Addr.String(), "node", "set", o.bed.Net, "--name", exit.Name, "--out", exit.File, "--firewall", "--operator-from", "192.0.2.0/24")
 		o.check(err)
 		for _, port := range []netip.AddrPort{exit.Addr, fleet.DirectoryAddr(exit.Addr)} {
-			testkit.Eventually(t, "the port is silent to strangers", func() bool {
+			testkit.Eventually(t, "the port seems closed to strangers", func() bool {
 				ctx, cancel := context.WithTimeout(o.Context(), 300*time.Millisecond)
 				defer cancel()
 				conn, err := o.bed.OriginHost.Dial(ctx, "tcp", port.String())
 				if err == nil {
 					conn.Close()
 				}
-				timeout, ok := errors.AsType[net.Error](err)
-				return ok && timeout.Timeout()
+				return errors.Is(err, syscall.ECONNREFUSED)
 			})
 		}
 	}
