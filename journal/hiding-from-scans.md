@@ -31,3 +31,22 @@ Several of the testers' scripts also visit a relay that `node add` made, with no
 `TestAHiddenRelayAnswersOnlyToNamesThatClientsUse` does, on real processes. Five rules on packets still separate carriers from a browser's connections.
 
 **What is left.** A censor who reads a relay's name from a client's hello can still visit it, and finds a private authority. Only a real domain cures that.
+
+## The exits' ports
+
+**The problem.** A socket's filter can only drop. So on a server with no other firewall, a scan of all ports found two or four silent ones, in pairs, among 65,000 that refuse. Such a server usually has a relay too.
+
+| Option | Against |
+|---|---|
+| Have `setup` drop at every closed port | It would change how the operator's other programs behave, and `node bulk` would still leak |
+| Always refuse strangers, by nftables | Behind a firewall that drops the rest and admits these ports, as the manual advises, they would be the only ones that refuse. That moves the leak |
+| A setting, which `setup` chooses by probing a closed port | It is wrong as soon as somebody turns a provider's firewall on or off |
+| **Refuse only while the machine's closed ports do** | The ports refuse for ten minutes after a start even behind such a firewall |
+
+The kernel notes each reset with which a closed port from 10,000 up answers a SYN, in a set whose element lasts ten minutes. A full scan therefore turns the refusals on with its first probes.
+Only the last option was built.
+
+The table belongs to a socket of the exit, so a crash leaves no rule behind, which is what went wrong with [the earlier nftables rules](signed-settings.md#the-firewall). An old process drops its table when it hands over.
+A node never meets a refusal, since exits and relays take a closed port for a sign of death. An operator at a new address does, so `fleet status` no longer takes a refusal for proof that an exit is down.
+
+**What is left.** A firewall that rejects with ICMP, or that drops UDP and not TCP, still differs from these answers.
