@@ -36,9 +36,13 @@ func (r *replies) pong(ping *carrier.Envelope, source netip.AddrPort) {
 	if len(ping.Payload) <= carrier.MaxPing {
 		start := len(r.pongs)
 		r.pongs = carrier.AppendPong(r.pongs, ping.Payload, source)
-		r.add(ping, carrier.Pong, r.pongs[start:])
+		full := carrier.MaxPayload
+		if ping.Carrier.Kind().Ordered() && carrier.Filler(ping.Payload) > 0 {
+			full -= carrier.TrimFor(uint32(ping.Carrier))
+		}
+		r.add(ping, carrier.Pong, r.pongs[start:min(len(r.pongs), start+full)])
 		for n, filler := carrier.AfterPong(ping.Payload); n > 0; n-- {
-			r.add(ping, carrier.MoreFiller, filler)
+			r.add(ping, carrier.MoreFiller, filler[:full])
 		}
 	}
 }

@@ -60,9 +60,9 @@ func (d *draft) ping() {
 // MaxPacket bytes. It reports false if there is nothing to send yet.
 func (s *Session) PollPacket(now Time, buf []byte) (Packet, bool) {
 	s.now, s.wakeAt = now, Never
-	d := draft{bytes: buf[:0], limit: MaxPacket, lane: noLane}
+	d := draft{bytes: buf[:0], limit: MaxPacket - s.trim(), lane: noLane}
 	p := s.continueRun(&d)
-	if p == nil {
+	if d.limit = MaxPacket; p == nil {
 		usable := s.usable(s.route.usable[:0])
 		if len(usable) > 0 {
 			s.control = s.uplink(usable[0].uplink).control
@@ -340,6 +340,14 @@ func (s *Session) pacedAhead(p *path, ahead time.Duration) bool {
 	return s.allowed(p) && p.sender.ready(s, p, ahead)
 }
 
+// trim returns how much of a packet a stream's bytes leave unused.
+func (s *Session) trim() int {
+	if !s.turns.ordered {
+		return 0
+	}
+	return s.config.Trim
+}
+
 // addFrames fills the draft with datagrams, or with signals and the bytes of
 // streams in that lane.
 func (s *Session) addFrames(d *draft, kind work, l lane) {
@@ -352,6 +360,10 @@ func (s *Session) addFrames(d *draft, kind work, l lane) {
 			s.openNext()
 		}
 		s.addSignals(d, &s.signals.urgent)
+	}
+	if trim := s.trim(); kind == workStream && trim > 0 {
+		d.limit -= trim
+		defer func() { d.limit += trim }()
 	}
 	for d.room() >= 48 {
 		st := s.turns.peek()

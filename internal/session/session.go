@@ -89,6 +89,9 @@ type Config struct {
 	// RateLimit bounds what this end sends, and ReadLimit what it takes from
 	// the peer, in bytes a second. Zero is no limit.
 	RateLimit, ReadLimit int64
+	// Trim is how far short of MaxPacket a packet of a stream's bytes stays while all paths are ordered.
+	// Anyone can read the lengths of TLS records, and under loss each full packet has its own.
+	Trim int
 }
 
 // Session is one end of a session.
