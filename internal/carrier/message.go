@@ -8,8 +8,8 @@ import (
 
 const (
 	// MaxDatagram is the largest UDP payload on a client's link: what a
-	// 1280-byte IPv6 path leaves. Only a quic hello over IPv4 is larger: it is
-	// Chrome's 1250 bytes, which still fit a 1280-byte path.
+	// 1280-byte IPv6 path leaves. Over IPv4, a quic client's first datagrams have up to Chrome's
+	// 1250 bytes, which still fit such a path. Its relay sends a few larger ones, which need not arrive.
 	MaxDatagram = 1232
 	// MaxPayload is the largest Message.Payload. Larger messages are dropped.
 	MaxPayload = 1204
@@ -17,6 +17,8 @@ const (
 	HeaderSize = 3
 	// MaxMessage bounds the result of AppendMessage, padding included.
 	MaxMessage = HeaderSize + MaxPayload
+	// MaxPad is the most padding that one message can have.
+	MaxPad = 255
 )
 
 // A Type says what a Message is for. Carriers pass on every type from 1 to
@@ -81,7 +83,7 @@ func (m Message) Sendable() bool {
 //
 // The last byte of the padding, if there is any, is the padding's length.
 func AppendMessage(dst []byte, m Message, pad int) []byte {
-	pad = min(pad, 255, MaxPayload-len(m.Payload))
+	pad = min(pad, MaxPad, MaxPayload-len(m.Payload))
 	first := byte(m.Type)
 	if pad > 0 {
 		first |= paddedBit
@@ -95,7 +97,7 @@ func AppendMessage(dst []byte, m Message, pad int) []byte {
 	return dst
 }
 
-var zeros [255]byte
+var zeros [MaxPad]byte
 
 // ParseMessage undoes AppendMessage. The payload points into b.
 func ParseMessage(b []byte) (m Message, ok bool) {

@@ -130,17 +130,21 @@ func TestPacketsFitThePathAndLookLikeQUIC(t *testing.T) {
 			}
 			probe.Close()
 			relay := startRelay(t, func(c *Config) { c.Addr = netip.MustParseAddrPort(addr) })
-			p := newPath(t, relay.Addr(), 0, nil)
+			// A relay's disguise has a few longer ones over IPv4, with which no message may be lost.
+			p := newPath(t, relay.Addr(), 0, func(_ bool, packet []byte) bool { return len(packet) > largest })
 			c := dial(t, p.target(), carrier.Options{})
-			c.echo(t, strings.Repeat("x", carrier.MaxPayload))
+			for range 10 {
+				c.echo(t, strings.Repeat("x", carrier.MaxPayload))
+			}
 			const repeats = 50
 			for range repeats {
 				c.echo(t, "the same every time")
 			}
 			p.mu.Lock()
 			defer p.mu.Unlock()
-			for _, packet := range slices.Concat(p.up, p.down) {
-				if len(packet) > largest || packet[0]&0x40 == 0 {
+			for i, packet := range slices.Concat(p.up, p.down) {
+				mustFit := i < len(p.up) || relay.Addr().Addr().Is6()
+				if len(packet) > largest && mustFit || packet[0]&0x40 == 0 {
 					t.Errorf("a packet of %d bytes starts with %#x", len(packet), packet[0])
 				}
 			}
@@ -235,13 +239,15 @@ func TestOnlyAClientWithTheSecretDrawsRepeatsOfALostHandshake(t *testing.T) {
 	relay := startRelay(t)
 	for _, stranger := range []bool{false, true} {
 		var lost []byte
+		// A repeat lacks the first one's padding, which changes its length and its tag.
+		isLost := func(d []byte) bool { return len(d) >= 1200 && bytes.Equal(d[20:1100], lost[20:1100]) }
 		p := newPath(t, relay.Addr(), 5*time.Millisecond, func(up bool, packet []byte) bool {
 			first := !up && lost == nil && len(packet) >= 1200
 			if first {
 				lost = packet
 			}
 			// On a busy machine, that resend could make the nack needless.
-			return first || !up && !stranger && len(packet) >= 1200 && packet[0]&0xf0 == 0xc0 && !bytes.Equal(packet, lost)
+			return first || !up && !stranger && len(packet) >= 1200 && packet[0]&0xf0 == 0xc0 && !isLost(packet)
 		})
 		to := p.target()
 		if stranger {
@@ -251,7 +257,7 @@ func TestOnlyAClientWithTheSecretDrawsRepeatsOfALostHandshake(t *testing.T) {
 			t.Errorf("stranger %v: %v", stranger, err)
 		}
 		p.with(func() {
-			others := slices.DeleteFunc(slices.Clone(p.down), func(d []byte) bool { return bytes.Equal(d, lost) })
+			others := slices.DeleteFunc(slices.Clone(p.down), isLost)
 			if sent := len(p.down) - len(others); stranger != (sent == 1) {
 				t.Errorf("stranger %v: the lost datagram was sent %d times", stranger, sent)
 			}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,9 +41,11 @@ type conn struct {
 	in       unpacker
 	received []carrier.Message
 
-	mu  sync.Mutex
-	out packer
-	id  connID
+	mu      sync.Mutex
+	out     packer
+	id      connID
+	opening opening
+	poller  *poller // nil if the carrier does not pose as a page's
 }
 
 // Dial opens a carrier to t, from one new socket.
@@ -66,6 +69,9 @@ func Dial(ctx context.Context, t carrier.Target, o carrier.Options, h carrier.Ha
 		dialled:  make(chan struct{}),
 		in:       newUnpacker(key, towardsClient),
 		out:      newPacker(key, towardsRelay, t.Padding),
+	}
+	if imitatesChrome(t, o) && t.Padding > 0 {
+		c.opening, c.poller = drawRequests(), new(poller)
 	}
 	defer close(c.dialled)
 	c.alive, c.kill = context.WithCancelCause(context.Background())
@@ -120,6 +126,7 @@ func (c *conn) receive(packets []udpio.Packet) {
 		}
 	}
 	if len(msgs) > 0 {
+		c.poller.received(msgs)
 		if <-c.dialled; c.handler != nil {
 			c.handler.Received(msgs)
 		}
@@ -153,13 +160,24 @@ func (c *conn) Send(msgs []carrier.Message) {
 	c.reply.release(c.write)
 	batch := c.socket.Batch()
 	c.mu.Lock()
-	for _, m := range msgs {
-		if m.Sendable() {
-			c.add(batch, m)
-		}
-	}
+	c.opening.arrange(sendable(msgs), func(m carrier.Message, size int) { c.add(batch, m, size) })
 	c.mu.Unlock()
 	_ = batch.Send() // a carrier may lose any packet
+}
+
+func sendable(msgs []carrier.Message) []carrier.Message {
+	refused := func(m carrier.Message) bool { return !m.Sendable() }
+	if slices.ContainsFunc(msgs, refused) {
+		return slices.DeleteFunc(slices.Clone(msgs), refused)
+	}
+	return msgs
+}
+
+// requestSize returns the size to which the handshake should pad its request.
+func (c *conn) requestSize() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.opening.takeRequest()
 }
 
 func (c *conn) knock(filler int) {
@@ -173,8 +191,11 @@ func (c *conn) knock(filler int) {
 }
 
 // add needs c.mu.
-func (c *conn) add(batch *udpio.Batch, m carrier.Message) {
-	packet := c.out.pack(batch.Buffer(), c.id[:], m)
+func (c *conn) add(batch *udpio.Batch, m carrier.Message, size int) {
+	if pad := c.poller.padding(m); pad > 0 && size == 0 {
+		size = c.opening.overhead + len(m.Payload) + pad
+	}
+	packet := c.out.packTo(batch.Buffer(), c.id[:], m, size)
 	c.meter.Sent(len(packet))
 	batch.Add(packet, netip.AddrPort{})
 }

@@ -90,6 +90,7 @@ type flight struct {
 	to        netip.AddrPort
 	began     time.Time // when its first datagram left, or until then its first acknowledgement
 	datagrams [][]byte
+	widened   [maxFlight]mark // with which each first left
 	nacks     int
 }
 
@@ -122,9 +123,27 @@ func (fs *flights) keep(now time.Time, datagram []byte, to netip.AddrPort) (copi
 	case resend || onlyAcknowledges(datagram) || len(f.datagrams) == maxFlight:
 		return 1
 	}
+	f.widened[len(f.datagrams)] = markOf(datagram)
 	f.datagrams = append(f.datagrams, bytes.Clone(datagram))
 	// A nack may have come before the hello was whole.
 	return 1 + min(f.nacks, 1)*repeatCopies
+}
+
+// widen returns a datagram as it should first leave, if it is the one that keep has just kept.
+func (fs *flights) widen(datagram, firstID []byte) []byte {
+	id, ok := sourceConnID(datagram)
+	if !ok {
+		return datagram
+	}
+	wide := widen(datagram, firstID)
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	f := fs.byID[id]
+	if f == nil || len(f.datagrams) == 0 || !bytes.Equal(f.datagrams[len(f.datagrams)-1], datagram) {
+		return datagram
+	}
+	f.widened[len(f.datagrams)-1] = markOf(wide)
+	return wide
 }
 
 // missing returns the datagrams that a packet asks for, and whether it is a nack.
@@ -146,7 +165,12 @@ func (fs *flights) missing(door *login.Door, packet udpio.Packet) (datagrams [][
 	if f.nacks++; f.nacks > maxNacks {
 		return nil, true
 	}
-	return slices.DeleteFunc(slices.Clone(f.datagrams), func(d []byte) bool { return slices.Contains(arrived, markOf(d)) }), true
+	for i, d := range f.datagrams {
+		if !slices.Contains(arrived, markOf(d)) && !slices.Contains(arrived, f.widened[i]) {
+			datagrams = append(datagrams, d)
+		}
+	}
+	return datagrams, true
 }
 
 // expire forgets the flights that no client can be waiting for.

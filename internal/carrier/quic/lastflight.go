@@ -57,6 +57,8 @@ func (h *handshake) flush() {
 				continue
 			}
 			h.conn.write(append(finished, h.numbers.blank(datagram, size)...))
+			h.conn.write(h.numbers.padded(datagram, h.conn.requestSize()))
+			continue
 		}
 		open = append(open, datagram...)
 		if _, short := cutShort(open); len(short) > 0 {

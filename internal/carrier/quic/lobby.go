@@ -39,6 +39,7 @@ type lobby struct {
 type caller struct {
 	heard   time.Time
 	firstID string // the connection ID that its latest hello was addressed to
+	browser bool   // that hello's datagrams were as long as a browser's
 }
 
 func newLobby() *lobby {
@@ -85,7 +86,7 @@ func (l *lobby) claim(packet udpio.Packet) *peer {
 	}
 	from, _ := l.callers.Get(packet.From)
 	if from.heard = time.Now(); opens {
-		from.firstID = string(firstID)
+		from.firstID, from.browser = string(firstID), len(packet.Data) >= browserDatagram
 	}
 	l.callers.Put(packet.From, from, keptCallers)
 	if isShortHeader(packet.Data) && len(packet.Data) <= carrier.MaxDatagram {
@@ -98,6 +99,13 @@ func (l *lobby) claim(packet udpio.Packet) *peer {
 		}
 	}
 	return nil
+}
+
+func (l *lobby) caller(addr netip.AddrPort) caller {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	from, _ := l.callers.Get(addr)
+	return from
 }
 
 func (l *lobby) muted(addr netip.AddrPort) bool {

@@ -37,17 +37,23 @@ const (
 	signalKnock   uint16 = 1 + iota // client: have you taken over?
 	signalWelcome                   // relay: yes
 	signalGoodbye                   // relay: the carrier is closed
+	signalBlank                     // either end: nothing
 )
 
 // maxFiller makes a signal about as long as the packets that end a handshake.
 const maxFiller = 160
 
-var filler [maxFiller]byte
+var filler [carrier.MaxPayload]byte
 
 // signal returns a Control message with up to limit bytes of filler.
 func signal(which uint16, limit int) carrier.Message {
 	n := rand.IntN(min(limit, maxFiller) + 1)
 	return carrier.Message{Type: carrier.Control, Exit: which, Payload: filler[:n]}
+}
+
+// blank returns a message that means nothing, with a payload of up to n bytes.
+func blank(n int) carrier.Message {
+	return carrier.Message{Type: carrier.Control, Exit: signalBlank, Payload: filler[:min(n, len(filler))]}
 }
 
 func isShortHeader(packet []byte) bool {
@@ -95,13 +101,21 @@ func newPacker(key seal.Secret, direction string, padding carrier.Padding) packe
 }
 
 // pack builds m's packet in buf, which must have room for carrier.MaxDatagram bytes.
-func (p *packer) pack(buf, id []byte, m carrier.Message) []byte {
+func (p *packer) pack(buf, id []byte, m carrier.Message) []byte { return p.packTo(buf, id, m, 0) }
+
+// packTo pads the packet as near to that size as it can, or in the usual way if that is 0. Only a full message can be followed by more.
+func (p *packer) packTo(buf, id []byte, m carrier.Message, size int) []byte {
 	header := append(append(buf[:0], shortFlags), id...)
 	header = binary.BigEndian.AppendUint32(header, uint32(p.next))
-	text := carrier.AppendMessage(header[len(header):], m, p.padding.For(len(m.Payload)))
+	overhead := len(header) + seal.Overhead
+	pad := size - overhead - carrier.HeaderSize - len(m.Payload)
+	if size == 0 {
+		pad = p.padding.For(len(m.Payload))
+	}
+	text := carrier.AppendMessage(header[len(header):], m, pad)
 	if len(text) == carrier.MaxMessage {
 		// Full packets are as long as the site's, with a connection ID or without.
-		text = append(text, filler[:connIDSize-len(id)]...)
+		text = append(text, filler[:max(size, carrier.MaxDatagram)-overhead-len(text)]...)
 	}
 	sealed := p.sealer.Seal(text[:0], p.next, header, text)
 	p.next++

@@ -33,6 +33,12 @@ type peer struct {
 	told     time.Time // of a move
 	watchdog carrier.Watchdog
 
+	// dressing is set while the carrier's first packets pose as a page's.
+	dressing atomic.Bool
+	dressMu  sync.Mutex
+	opening  opening
+	habits   siteHabits
+
 	outMu   sync.Mutex
 	out     packer
 	yielded bool // its numbers are now another process's
@@ -87,12 +93,32 @@ func (p *peer) add(batch *udpio.Batch, m carrier.Message, r ration) {
 			return
 		}
 	}
+	if p.dressing.Load() && p.move.Load() == nil { // the ration does not count blanks
+		p.dress(batch, m, to)
+	} else {
+		p.put(batch, m, 0, to)
+	}
+}
+
+// dress adds a young carrier's message, after any blanks that should precede it.
+func (p *peer) dress(batch *udpio.Batch, m carrier.Message, to netip.AddrPort) {
+	p.dressMu.Lock()
+	defer p.dressMu.Unlock()
+	if size := p.habits.next(); size > 0 {
+		p.put(batch, blank(size-p.opening.overhead), size, to)
+	}
+	p.opening.arrange([]carrier.Message{m}, func(m carrier.Message, size int) { p.put(batch, m, size, to) })
+	p.dressing.Store(!p.habits.over())
+}
+
+// put adds one packet, whose size is as for packTo.
+func (p *peer) put(batch *udpio.Batch, m carrier.Message, size int, to netip.AddrPort) {
 	p.outMu.Lock()
 	if p.yielded {
 		p.outMu.Unlock()
 		return
 	}
-	packet := p.out.pack(batch.Buffer(), nil, m)
+	packet := p.out.packTo(batch.Buffer(), nil, m, size)
 	p.outMu.Unlock()
 	batch.Add(packet, to)
 }

@@ -62,11 +62,7 @@ func Serve(sockets []*udpio.Conn, door *login.Door, padding carrier.Padding, h c
 		byID:     map[carrier.ID]*peer{},
 		byConnID: map[connID]*peer{},
 	}
-	s.pipe = newPipe(sockets[0].LocalAddr(), stackQueue, func(packet []byte, to netip.AddrPort) {
-		if !s.lobby.muted(to) {
-			s.write(packet, to, s.flights.keep(time.Now(), packet, to))
-		}
-	})
+	s.pipe = newPipe(sockets[0].LocalAddr(), stackQueue, s.fromStack)
 	for _, socket := range sockets {
 		socket.ForbidFragments() // as QUIC requires
 		s.busy.Go(func() {
@@ -103,6 +99,10 @@ func (s *Server) TakeOver(r *http.Request) bool {
 	}
 	now, addr := time.Now(), addrPort(qc.RemoteAddr())
 	p := newPeer(id, key, s.padding, addr, now)
+	if s.padding > 0 && s.lobby.caller(addr).browser {
+		p.opening = drawResponses()
+		p.dressing.Store(true)
+	}
 	if p.accepted = now; !s.register(p) {
 		s.door.Leave(id)
 		return false
@@ -175,6 +175,18 @@ func (s *Server) toStack(packet udpio.Packet) {
 	for _, datagram := range missing {
 		s.write(datagram, packet.From, repeatCopies)
 	}
+}
+
+// fromStack sends a datagram for the QUIC stack.
+func (s *Server) fromStack(datagram []byte, to netip.AddrPort) {
+	if s.lobby.muted(to) {
+		return
+	}
+	copies := s.flights.keep(time.Now(), datagram, to)
+	if from := s.lobby.caller(to); from.browser && copies == 1 {
+		datagram = s.flights.widen(datagram, []byte(from.firstID))
+	}
+	s.write(datagram, to, copies)
 }
 
 // write sends one of the QUIC stack's datagrams.

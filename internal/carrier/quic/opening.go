@@ -1,0 +1,190 @@
+package quic
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"larchway.example/larchway/internal/base/seal"
+	"larchway.example/larchway/internal/carrier"
+)
+
+// Censors write rules on the sizes of a flow's first packets. So each end draws how a page load might
+// have begun, and fits its first messages to that, by their order, their padding and blank packets
+// between them. Nothing waits for this. See journal/the-first-packets.md.
+
+// A part is what one packet of a page load holds.
+type part uint8
+
+const (
+	acknowledgement part = iota
+	wholeBody            // a request or a response that fits a packet
+	fullPacket           // of a longer one
+	remainder            // what is left of that
+)
+
+const (
+	// dressedPackets is how many of an end's first packets follow the page load, its stack's included.
+	dressedPackets = 6
+	// The copies of a message differ in length among the first variedPackets, by at least leastDifference.
+	variedPackets, leastDifference = 24, 32
+
+	// These are the sizes of Chrome's datagrams and Caddy's, without the other parts of a body.
+	chromeAck, chromeLateAck, chromeRequest, chromeFull = 30, 34, 380, 1244
+	caddyAck, caddyResponse                             = 24, 150
+	// A body is longer than the least by up to so much, for its address and its cookies.
+	bodySpread = 600
+	// relayStackPackets are the settings and the session ticket.
+	relayStackPackets = 2
+)
+
+// An opening is one end's plan for its first packets. The zero value plans nothing.
+type opening struct {
+	parts           []part
+	overhead        int   // of a packet, beyond its message's payload and padding
+	acks            []int // the sizes of the parts
+	leastBody, full int
+	varied          int // how many more packets
+	last            [2]int
+}
+
+func chance(percent int) bool { return rand.IntN(100) < percent }
+
+// drawRequests returns a client's opening. A browser sends a few requests, and acknowledges their answers before it sends more.
+func drawRequests() opening {
+	var parts []part
+	for len(parts) < dressedPackets {
+		for more := true; more; more = chance(60) {
+			if chance(20) {
+				parts = append(parts, fullPacket, remainder)
+			} else {
+				parts = append(parts, wholeBody)
+			}
+		}
+		for more := true; more; more = chance(70) {
+			parts = append(parts, acknowledgement)
+		}
+	}
+	return opening{
+		parts: parts[:dressedPackets], overhead: 1 + connIDSize + numberSize + carrier.HeaderSize + seal.Overhead,
+		acks: []int{chromeAck, chromeAck + 1}, leastBody: chromeRequest, full: chromeFull, varied: variedPackets,
+	}
+}
+
+// drawResponses returns a relay's opening. A server acknowledges the requests that it cannot answer
+// at once. A long response often follows its headers in packets of its own.
+func drawResponses() opening {
+	var parts []part
+	for ack := chance(60); len(parts) < dressedPackets; ack = chance(20) {
+		long := chance(55)
+		if ack {
+			parts = append(parts, acknowledgement)
+			continue
+		}
+		if !long || chance(50) {
+			parts = append(parts, wholeBody)
+		}
+		for more := long; more; {
+			parts = append(parts, fullPacket)
+			if more = chance(65); !more {
+				parts = append(parts, remainder)
+			}
+		}
+	}
+	return opening{
+		parts: parts[:dressedPackets-relayStackPackets], overhead: 1 + numberSize + carrier.HeaderSize + seal.Overhead,
+		acks: []int{caddyAck}, leastBody: caddyResponse, full: siteDatagram, varied: variedPackets,
+	}
+}
+
+// blankSize returns the size of a datagram that plays the next part with no message.
+func (o *opening) blankSize() int {
+	switch o.parts[0] {
+	case acknowledgement:
+		return o.acks[rand.IntN(len(o.acks))]
+	case fullPacket:
+		return o.full
+	}
+	return o.leastBody + rand.IntN(bodySpread)
+}
+
+// takeRequest returns the size to which the stack's own request should be padded.
+func (o *opening) takeRequest() int {
+	if len(o.parts) < dressedPackets {
+		return 0
+	}
+	size := o.blankSize()
+	o.advance(size)
+	return size
+}
+
+func (o *opening) advance(size int) {
+	o.parts = o.parts[min(1, len(o.parts)):]
+	o.varied, o.last = max(o.varied-1, 0), [2]int{size, o.last[0]}
+}
+
+// suits reports whether padding can give m the size of the next part.
+func (o *opening) suits(m carrier.Message) bool {
+	switch size := o.overhead + len(m.Payload); o.parts[0] {
+	case acknowledgement:
+		return size <= chromeLateAck
+	case wholeBody:
+		return size+carrier.MaxPad >= o.leastBody
+	case fullPacket:
+		return len(m.Payload)+carrier.MaxPad >= carrier.MaxPayload
+	}
+	return true
+}
+
+// sizeFor returns the size of the datagram in which m plays the next part.
+func (o *opening) sizeFor(m carrier.Message) int {
+	size := o.overhead + len(m.Payload)
+	most := size + min(carrier.MaxPad, carrier.MaxPayload-len(m.Payload))
+	switch o.parts[0] {
+	case acknowledgement:
+		return size
+	case fullPacket:
+		return carrier.MaxDatagram // unlike a blank, it must pass a narrow path
+	case wholeBody:
+		size = max(size, o.leastBody)
+	}
+	return o.unlike(size, most)
+}
+
+// unlike draws a size from that range, and prefers one which is not close to those of the last packets.
+func (o *opening) unlike(least, most int) (size int) {
+	const tries = 16
+	near := func(other int) bool { return max(size-other, other-size) < leastDifference }
+	for range tries {
+		if size = least + rand.IntN(most-least+1); !slices.ContainsFunc(o.last[:], near) {
+			break
+		}
+	}
+	return size
+}
+
+// arrange passes on all of msgs, and any blanks, each with the size of its datagram, or 0 if that is free.
+func (o *opening) arrange(msgs []carrier.Message, send func(m carrier.Message, size int)) {
+	if len(o.parts) > 0 {
+		msgs = slices.Clone(msgs)
+	}
+	for len(o.parts) > 0 && len(msgs) > 0 {
+		size := o.blankSize()
+		m := blank(size - o.overhead)
+		if i := slices.IndexFunc(msgs, o.suits); i >= 0 {
+			m, size = msgs[i], o.sizeFor(msgs[i])
+			msgs = slices.Delete(msgs, i, i+1)
+		}
+		send(m, size)
+		o.advance(size)
+	}
+	for _, m := range msgs {
+		size := 0
+		if o.varied > 0 {
+			if least := o.overhead + len(m.Payload); len(m.Payload) >= carrier.TinyPayload && len(m.Payload) < carrier.ShortPayload {
+				size = o.unlike(least, least+5*leastDifference)
+			}
+			o.advance(size)
+		}
+		send(m, size)
+	}
+}
