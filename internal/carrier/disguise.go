@@ -73,11 +73,14 @@ type Hello struct {
 
 // IsSmallHello reports whether a hello is of the form that a small or lean one has.
 // Like old programs it has no post-quantum share, but over TCP it is otherwise a
-// recent browser's for a WebSocket, and over QUIC it offers a single group.
+// recent browser's, and over QUIC it offers a single group.
 func IsSmallHello(h *tls.ClientHelloInfo) bool {
-	const encryptedHello = 0xfe0d
+	const encryptedHello, trustAnchors = 0xfe0d, 0xca34
 	if slices.Contains(h.SupportedCurves, tls.X25519MLKEM768) {
 		return false
+	}
+	if slices.Contains(h.Extensions, trustAnchors) {
+		return true // no browser that sends this lacks the share
 	}
 	return slices.Equal(h.SupportedProtos, []string{"http/1.1"}) && slices.Contains(h.Extensions, encryptedHello) ||
 		slices.Equal(h.SupportedProtos, []string{"h3"}) && len(h.SupportedCurves) == 1

@@ -127,6 +127,7 @@ func (s *Server) serveTLS() error {
 		negotiateAsCaddy(tlsConfig)
 	}
 	s.overTCP.TLSConfig = tlsConfig.Clone()
+	heedCallers(s.overTCP.TLSConfig)
 	if s.site.hasLocalAuthority() {
 		// Caddy has this HTTP/2 in place of the standard library's, and it announces one more setting.
 		if err := http2.ConfigureServer(s.overTCP, nil); err != nil { //nolint:staticcheck // its successor lacks that setting

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -162,15 +164,31 @@ func awaitWebSocket(t *testing.T, browser *exec.Cmd, home string, seen <-chan si
 	return s
 }
 
-func TestATLSCarrierLooksLikeChromiumsWebSocket(t *testing.T) {
+func TestATLSCarrierLooksLikeChromiumsRequest(t *testing.T) {
 	testkit.Slow(t)
+	compareWithChromium(t, `fetch("https://site.example/", {mode: "no-cors"})`, false)
+}
+
+func TestATLSCarrierThatFallsBackLooksLikeChromiumsWebSocket(t *testing.T) {
+	testkit.Slow(t)
+	compareWithChromium(t, `new WebSocket("wss://site.example/")`, true)
+}
+
+func compareWithChromium(t *testing.T, script string, afterRefusal bool) {
 	chromium, dir := program(t, "chromium"), browserHome(t)
 	w := startTwins(t, cover.Config{})
 	page := filepath.Join(dir, "page.html")
-	testkit.Check(t, os.WriteFile(page, []byte(`<script>new WebSocket("wss://site.example/")</script>`), 0o600))
-	addr, seen := watchTCP(t, w.plain)
+	testkit.Check(t, os.WriteFile(page, []byte("<script>"+script+"</script>"), 0o600))
+	server := w.plain
+	if !afterRefusal { // it would keep a connection that works for over a minute
+		notTLS := httptest.NewServer(http.NotFoundHandler())
+		defer notTLS.Close()
+		server = netip.MustParseAddrPort(notTLS.Listener.Addr().String())
+	}
+	addr, seen := watchTCP(t, server)
 	want := awaitWebSocket(t, exec.Command(chromium, append(chromiumFlags(dir, addr), "file://"+page)...), dir, seen)
 
+	teachOffer(t, afterRefusal)
 	addr, seen = watchTCP(t, w.relay.Addr())
 	to := target(addr, carrier.TLS)
 	to.ServerName = "site.example"

@@ -56,6 +56,7 @@ func TestOrdinaryRequestsPassWhereAWebSocketDoesNot(t *testing.T) {
 		}
 		webSocket, stranger := to, to
 		webSocket.CDNHost, stranger.Secret = "", carrier.Secret{9}
+		webSocket.Fingerprint = carrier.Firefox // whose hello does not offer HTTP/2
 		for _, refused := range []carrier.Target{webSocket, stranger} {
 			if _, err := tryDial(t, refused, carrier.Options{}); !errors.Is(err, carrier.ErrRefused) {
 				t.Errorf("%+v: %v", refused, err)

@@ -127,7 +127,7 @@ func Listen(config Config, h carrier.ServerHandler) (*Server, error) {
 	door.Seen.OnLogin(s.spreadLogin)
 	config.Process.AsHead(func() { door.Seen.Store(true) })
 	config.Site.Shares.Add(door)
-	web, err := site.Serve(config.Process.Sockets().Hold(tls.Listener(tcp)), transport, s.takeOver)
+	web, err := site.Serve(config.Process.Sockets().Hold(tls.Listener(tcp, door)), transport, s.takeOver)
 	if err != nil {
 		s.closeCarriers()
 		return nil, err

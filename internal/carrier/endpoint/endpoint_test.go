@@ -117,13 +117,18 @@ func TestFullOrDrainingRelayRefuses(t *testing.T) {
 // A flow may freeze after 16 KB, of which 11 should be left for payload.
 func TestHandshakesAreSmall(t *testing.T) {
 	eachKind(t, func(t *testing.T, kind carrier.Kind) {
-		relay := startRelay(t)
-		for lean, limit := range map[bool]uint64{true: 3500, false: 8000} {
+		for _, c := range []struct {
+			lean    bool
+			padding carrier.Padding
+			limit   uint64
+		}{{true, carrier.DefaultPadding, 3500}, {false, 0, 8000}, {false, carrier.DefaultPadding, 10_000}} {
+			lean, limit := c.lean, c.limit
+			to := target(startRelay(t, func(config *Config) { config.Padding = c.padding }).Addr(), kind)
+			to.Padding = c.padding
 			// A busy machine can only add resends, so the least is the handshake's own size.
 			least := carrier.Traffic{BytesSent: 1 << 20}
 			for range 10 {
-				c := dial(t, target(relay.Addr(), kind), carrier.Options{Lean: lean})
-				if got := c.Traffic(); got.BytesSent+got.BytesReceived < least.BytesSent+least.BytesReceived {
+				if got := dial(t, to, carrier.Options{Lean: lean}).Traffic(); got.BytesSent+got.BytesReceived < least.BytesSent+least.BytesReceived {
 					least = got
 				}
 			}

@@ -1,8 +1,10 @@
 package login
 
 import (
+	"bytes"
 	"crypto/rand"
 	"encoding/base64"
+	mathrand "math/rand/v2"
 	"net/http"
 	"time"
 
@@ -31,6 +33,9 @@ func setFetchHeaders(h http.Header, mode string) {
 	h.Set("Sec-Fetch-Site", "same-origin")
 }
 
+// PriorityHeader is in a browser's requests over HTTP/2 and 3. It shows a relay that a carrier of ordinary requests poses as a page.
+const PriorityHeader = "Priority"
+
 // AsFetch adds the headers with which a page of t's site would fetch a file in Chrome.
 func AsFetch(h http.Header, t carrier.Target) {
 	setCommonHeaders(h, carrier.Chrome)
@@ -39,7 +44,7 @@ func AsFetch(h http.Header, t carrier.Target) {
 	h.Set("Sec-Ch-Ua-Mobile", "?0")
 	h.Set("Sec-Ch-Ua-Platform", `"Linux"`)
 	h.Set("Referer", "https://"+Host(t)+"/")
-	h.Set("Priority", "u=1, i")
+	h.Set(PriorityHeader, "u=1, i")
 }
 
 // AsStream adds the headers with which such a page would stream in t's browser. A CDN
@@ -74,4 +79,18 @@ func (d *Door) DressAnswer(h http.Header) {
 	cookie := http.Cookie{Name: d.cookie, Value: base64.RawURLEncoding.EncodeToString(value), Path: "/", Secure: true, HttpOnly: true}
 	h.Set("Set-Cookie", cookie.String())
 	h.Set("Date", time.Now().UTC().Format(http.TimeFormat))
+}
+
+// PolicyHeader is in the answers that LengthenAnswer has made, and so shows a client that its relay reads signed hellos.
+const PolicyHeader = "Content-Security-Policy"
+
+// LengthenAnswer adds a policy that makes an answer as long as a small page, which fills most of two
+// segments. A Go server cuts that into a record of 1,203 bytes and one with the rest. The policy means nothing.
+func LengthenAnswer(h http.Header) {
+	const leastPage, spread, upgradeLines = 2050, 550, 180
+	var lines bytes.Buffer
+	_ = h.Write(&lines) // to memory
+	nonce := make([]byte, max(leastPage+mathrand.N(spread)-upgradeLines-lines.Len(), 0)*3/4)
+	rand.Read(nonce)
+	h.Set(PolicyHeader, "script-src 'nonce-"+base64.RawURLEncoding.EncodeToString(nonce)+"'")
 }

@@ -41,6 +41,7 @@ const (
 	purposeKey
 	purposeNack
 	purposeAnswer
+	purposeHello
 )
 
 func keyedHash(secret carrier.Secret, purpose byte, kind carrier.Kind, n Nonce) [sha256.Size]byte {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/gorilla/websocket"
+	utls "github.com/refraction-networking/utls"
 
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/carrier/login"
@@ -61,11 +62,7 @@ func Dial(ctx context.Context, t carrier.Target, o carrier.Options, h carrier.Ha
 	}
 	keep := context.AfterFunc(ctx, func() { tcp.Close() })
 	settle := narrowPaths.watch(c.socket.raw, abort)
-	if t.CDNHost != "" {
-		err = c.openRequests(t, o)
-	} else {
-		err = c.upgrade(t, o, began)
-	}
+	err = c.open(t, o, began)
 	if settle(err == nil); !keep() {
 		err = context.Cause(ctx)
 	}
@@ -115,13 +112,24 @@ func connect(ctx context.Context, addr netip.AddrPort, o carrier.Options, small 
 	return socket, nil
 }
 
-// upgrade makes the TLS and WebSocket handshakes. Closing the socket interrupts it.
-func (c *conn) upgrade(t carrier.Target, o carrier.Options, began time.Time) error {
+// open makes the TLS handshake and the first request. Closing the socket interrupts it.
+func (c *conn) open(t carrier.Target, o carrier.Options, began time.Time) error {
 	exact := &recordReader{Conn: c.socket}
-	secure, err := handshake(exact, t, o)
-	if err != nil {
+	secure, err := handshake(exact, t, o, t.CDNHost != "" || offers.forPage(t, o))
+	switch {
+	case err != nil:
 		return err
+	case secure.ConnectionState().NegotiatedProtocol == http2:
+		exact.greedy = true
+		return c.openRequests(secure, t, o)
+	case t.CDNHost != "":
+		return errors.New("the CDN does not offer HTTP/2")
 	}
+	return c.upgrade(secure, exact, t, o, began)
+}
+
+// upgrade makes the WebSocket's handshake on secure, which reads from exact.
+func (c *conn) upgrade(secure *utls.UConn, exact *recordReader, t carrier.Target, o carrier.Options, began time.Time) error {
 	state := secure.ConnectionState()
 	keys, direct := exportKeys(state.ExportKeyingMaterial)
 	dialer := websocket.Dialer{
@@ -143,10 +151,20 @@ func (c *conn) upgrade(t carrier.Target, o carrier.Options, began time.Time) err
 		login.AddSiteCookies(header, t)
 	}
 	asked := time.Now()
+	tcp := c.socket.Conn.(*net.TCPConn)
+	watched := c.socket.numbering.Watch(tcp)
 	ws, response, err := dialer.Dial("wss://"+login.Host(t)+"/", header)
+	watched()
+	c.socket.numbering = c.socket.numbering.Learn(tcp)
+	if err == nil && response.Header.Get(login.PolicyHeader) != "" {
+		offers.readsSignatures()
+	}
 	switch {
 	case err == nil && direct && ws.Subprotocol() == keys.name():
 		c.goDirect(keys, up, down)
+		if c.varies && t.Padding > 0 {
+			c.toDress = dressedRecords
+		}
 		c.worked = o.Worked
 		c.route.took(time.Since(asked))
 		return nil

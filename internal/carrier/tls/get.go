@@ -40,7 +40,7 @@ func Get(ctx context.Context, t carrier.Target, o carrier.Options, url string, l
 	defer context.AfterFunc(ctx, func() { socket.Close() })()
 	var conn io.ReadWriter = socket
 	if request.URL.Scheme != "http" {
-		if conn, err = handshake(socket, t, o); err != nil {
+		if conn, err = handshake(socket, t, o, false); err != nil {
 			return nil, err
 		}
 	}

@@ -14,19 +14,20 @@ import (
 // A hello for a WebSocket offers only the protocol that can be upgraded.
 const upgradable, http2 = "http/1.1", "h2"
 
-func handshake(socket net.Conn, t carrier.Target, o carrier.Options) (*utls.UConn, error) {
-	spec, err := helloSpec(t.Fingerprint, o.Lean || t.SmallHello)
+func handshake(socket net.Conn, t carrier.Target, o carrier.Options, forPage bool) (*utls.UConn, error) {
+	spec, err := helloSpec(t.Fingerprint, o.Lean || t.SmallHello, o.Lean)
 	if err != nil {
 		return nil, err
 	}
-	if t.CDNHost != "" {
+	if forPage {
 		offerHTTP2(&spec, t.Fingerprint)
 	}
 	watched := &shareWatch{Conn: socket}
 	c := utls.UClient(watched, &utls.Config{
-		ServerName:            login.ServerName(t),
-		InsecureSkipVerify:    true, // the verifier does it all
-		VerifyPeerCertificate: login.Verifier(t, o.Roots),
+		DynamicRecordSizingDisabled: true, // a browser cuts no request short
+		ServerName:                  login.ServerName(t),
+		InsecureSkipVerify:          true, // the verifier does it all
+		VerifyPeerCertificate:       login.Verifier(t, o.Roots),
 	}, utls.HelloCustom)
 	if err := c.ApplyPreset(&spec); err != nil {
 		return nil, err
@@ -37,15 +38,19 @@ func handshake(socket net.Conn, t carrier.Target, o carrier.Options) (*utls.UCon
 			return nil, err
 		}
 	}
+	if hello := c.HandshakeState.Hello; t.Secret != (carrier.Secret{}) {
+		login.SignHello(t, hello.Random, hello.SessionId)
+	}
 	return c, c.Handshake()
 }
 
-// helloSpec returns the hello with which a browser opens a WebSocket.
-func helloSpec(f carrier.Fingerprint, small bool) (spec utls.ClientHelloSpec, err error) {
+// helloSpec returns the hello with which a browser opens a WebSocket. A small one is
+// that of a browser whose post-quantum share is turned off, and a lean one leaves out more.
+func helloSpec(f carrier.Fingerprint, small, lean bool) (spec utls.ClientHelloSpec, err error) {
 	if f.Current() == carrier.Firefox {
 		spec = firefoxHello()
 	} else {
-		spec, err = chromeHello(small)
+		spec, err = chromeHello(lean)
 	}
 	dropped := func(group utls.CurveID) bool { return small && group == utls.X25519MLKEM768 }
 	for _, e := range spec.Extensions {

@@ -16,7 +16,7 @@ var trustAnchors, _ = hex.DecodeString("00b8" +
 	"04d679090104d679090404d679090504d679090604d679090704d679090804d679090a04d679090b04d679090c04d679090d04d679090f")
 
 // chromeHello turns the library's Chrome 133 into the hello with which Chrome 156 opens a WebSocket.
-func chromeHello(small bool) (utls.ClientHelloSpec, error) {
+func chromeHello(lean bool) (utls.ClientHelloSpec, error) {
 	const mldsa44, mldsa65, mldsa87, trustAnchorsID = 0x0904, 0x0905, 0x0906, 0xca34
 	spec, err := utls.UTLSIdToSpec(utls.HelloChrome_133)
 	if err != nil {
@@ -37,7 +37,7 @@ func chromeHello(small bool) (utls.ClientHelloSpec, error) {
 			e.AlpnProtocols = []string{upgradable}
 		}
 	}
-	if !small {
+	if !lean {
 		at := 1 + rand.N(len(spec.Extensions)-1) // between the two GREASE ones
 		spec.Extensions = slices.Insert(spec.Extensions, at, utls.TLSExtension(&utls.GenericExtension{Id: trustAnchorsID, Data: trustAnchors}))
 	}

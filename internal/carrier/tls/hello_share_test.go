@@ -21,7 +21,7 @@ func TestEveryHelloWorksWithEachCurveThatItOffers(t *testing.T) {
 			for _, small := range []bool{false, true} {
 				socket := testkit.Must(net.Dial("tcp", server.Listener.Addr().String()))
 				target := carrier.Target{ServerName: "site.example", Pin: carrier.PinOf(server.Certificate().RawSubjectPublicKeyInfo), Fingerprint: fingerprint, SmallHello: small}
-				if _, err := handshake(socket, target, carrier.Options{}); err != nil {
+				if _, err := handshake(socket, target, carrier.Options{}, false); err != nil {
 					t.Errorf("%v, small %v, with %v: %v", fingerprint, small, curve, err)
 				}
 				socket.Close()

@@ -10,6 +10,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/http/httptrace"
+	"net/netip"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -49,6 +51,8 @@ type requests struct {
 	made   atomic.Int64
 	ctx    context.Context
 	end    context.CancelCauseFunc
+	// optional is the proxy's address, if the relay's record lets a client open WebSockets there instead.
+	optional netip.AddrPort
 
 	first download
 	uploads
@@ -61,14 +65,9 @@ type download struct {
 	err   error
 }
 
-// openRequests makes the TLS handshake and the first request. Closing the socket interrupts it.
-func (c *conn) openRequests(t carrier.Target, o carrier.Options) error {
-	secure, err := handshake(c.socket, t, o)
-	if err != nil {
-		return err
-	} else if secure.ConnectionState().NegotiatedProtocol != http2 {
-		return errors.New("the CDN does not offer HTTP/2")
-	}
+// openRequests makes the first request on secure. If the relay's record does not
+// ask for ordinary requests, any trouble with them has later dials open a WebSocket.
+func (c *conn) openRequests(secure net.Conn, t carrier.Target, o carrier.Options) error {
 	c.socket.endHandshake()
 	// To the library, which did not make the handshake, the connection is in the clear.
 	transport := http.Transport{Protocols: new(http.Protocols), MaxResponseHeaderBytes: maxHead,
@@ -78,23 +77,45 @@ func (c *conn) openRequests(t carrier.Target, o carrier.Options) error {
 	}
 	transport.Protocols.SetUnencryptedHTTP2(true)
 	r := &requests{url: "https://" + login.Host(t) + "/?" + numberNames[rand.N(len(numberNames))] + "="}
-	if r.web, err = transport.NewClientConn(context.Background(), "http", t.Addr.String()); err != nil {
+	web, err := transport.NewClientConn(context.Background(), "http", t.Addr.String())
+	if err != nil {
 		return err
+	}
+	if r.web = web; t.CDNHost == "" {
+		r.optional = t.Addr
 	}
 	r.header, _ = login.Header(t)
 	login.AsStream(r.header, t)
+	dressed := t.CDNHost == "" && t.Padding > 0 // a CDN may count every request
+	if dressed {
+		login.AddSiteCookies(r.header, t)
+		r.header.Set(login.PriorityHeader, "u=1, i")
+		c.toDress = dressedRecords
+	}
 	r.ctx, r.end = context.WithCancelCause(context.Background())
 	context.AfterFunc(r.ctx, func() { c.socket.Close() })
 
 	number := randomNumber()
 	r.uploads = uploads{limits: newUploadLimits(t.Addr), number: number + 1, batches: make(chan []byte)}
-	if r.first = r.get(number, false); r.first.err != nil {
+	ctx := r.ctx
+	if dressed {
+		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteRequest: func(httptrace.WroteRequestInfo) { r.askForParts() }})
+	}
+	if r.first = r.get(ctx, number, false); r.first.err != nil {
+		r.troubled(errors.Is(r.first.err, carrier.ErrRefused))
 		r.end(r.first.err)
 		return r.first.err
 	}
 	go r.upload()
 	c.framing = r
 	return nil
+}
+
+// troubled is called when the proxy proves a poor way for requests.
+func (r *requests) troubled(refused bool) {
+	if r.optional.IsValid() {
+		offers.fail(r.optional, refused)
+	}
 }
 
 // randomNumber differs for every GET, so that no CDN takes two for the same.
@@ -118,15 +139,16 @@ func (r *requests) do(request *http.Request) (*http.Response, error) {
 		if r.web.Err() == nil {
 			err = fmt.Errorf("%w, after %d", carrier.ErrUsedUp, made)
 			r.limits.usedUp(made)
+			r.troubled(false)
 		}
 		r.end(err)
 	}
 	return response, err
 }
 
-func (r *requests) get(number uint64, again bool) download {
+func (r *requests) get(ctx context.Context, number uint64, again bool) download {
 	d := download{asked: time.Now()}
-	request, err := r.newRequest(r.ctx, http.MethodGet, number, nil)
+	request, err := r.newRequest(ctx, http.MethodGet, number, nil)
 	if err != nil {
 		return download{err: err}
 	}
@@ -153,9 +175,9 @@ func (r *requests) get(number uint64, again bool) download {
 func (r *requests) resume() <-chan download {
 	next := make(chan download, 1)
 	go func() {
-		d := r.get(randomNumber(), true)
+		d := r.get(r.ctx, randomNumber(), true)
 		for try := 1; d.err != nil && try < resumeTries && ctxtime.Sleep(r.ctx, resumePause); try++ {
-			d = r.get(randomNumber(), true)
+			d = r.get(r.ctx, randomNumber(), true)
 		}
 		next <- d
 	}()
@@ -163,11 +185,12 @@ func (r *requests) resume() <-chan download {
 }
 
 func (r *requests) read(take func([]byte) error) error {
-	d, renewal := r.first, latestRenewal
+	d, renewal, heard := r.first, latestRenewal, 0
 	for d.err == nil {
 		var next <-chan download
 		pieces := bufio.NewScanner(d.body)
 		for pieces.Split(splitMessages); r.ctx.Err() == nil && pieces.Scan(); {
+			heard++
 			if err := take(pieces.Bytes()); err != nil {
 				r.end(err)
 			} else if next == nil && time.Since(d.asked) > renewal {
@@ -182,7 +205,9 @@ func (r *requests) read(take func([]byte) error) error {
 		}
 		d = <-next
 	}
-	r.end(d.err)
+	if r.end(d.err); heard < 2 {
+		r.troubled(false) // it may hold back all that follows a response's start
+	}
 	return context.Cause(r.ctx)
 }
 

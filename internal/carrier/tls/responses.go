@@ -40,7 +40,8 @@ func (s *Server) takeRequest(w http.ResponseWriter, r *http.Request) bool {
 	if !ok {
 		return false
 	}
-	if wantsDownload && r.Header.Get(resumes) == "" {
+	first := wantsDownload && r.Header.Get(resumes) == ""
+	if first {
 		id, _, ok := s.door.Admit(r, carrier.TLS)
 		if !ok {
 			return false
@@ -50,10 +51,12 @@ func (s *Server) takeRequest(w http.ResponseWriter, r *http.Request) bool {
 	}
 	w.Header().Set("Cache-Control", "no-store, no-transform")
 	switch found, known := s.resumable.Load(nonce); {
+	case number == pagePart && !wantsDownload:
+		servePart(w, r)
 	case !known:
 		w.WriteHeader(http.StatusNotFound)
 	case wantsDownload:
-		found.(*responses).serveDownload(w, r.ProtoAtLeast(1, 1))
+		found.(*responses).serveDownload(w, r.ProtoAtLeast(1, 1), first && r.Header.Get(login.PriorityHeader) != "")
 	default:
 		w.WriteHeader(found.(*responses).takeUpload(number, http.MaxBytesReader(w, r.Body, maxUpload)))
 	}
@@ -134,7 +137,7 @@ func (r *responses) awaitLocked(patience time.Duration, ready func() bool) {
 }
 
 // serveDownload takes the connection from the web server, whose limits are for visitors.
-func (r *responses) serveDownload(w http.ResponseWriter, chunked bool) {
+func (r *responses) serveDownload(w http.ResponseWriter, chunked, padded bool) {
 	w.Header().Set("Content-Type", eventStream)
 	w.Header().Set("X-Accel-Buffering", "no")
 	w.Header().Set("Connection", "close")
@@ -151,7 +154,11 @@ func (r *responses) serveDownload(w http.ResponseWriter, chunked bool) {
 	_, _ = start.WriteTo(conn) // watch sees a failure too
 	download := &response{conn, chunked}
 	// Some proxies hold the headers back until the body begins.
-	download.send(appendMessage(nil, carrier.Message{Type: carrier.Control}, 0))
+	body := appendMessage(nil, carrier.Message{Type: carrier.Control}, 0)
+	if padded {
+		body = appendPadding(body, firstRecord)
+	}
+	download.send(body)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	go r.watch(download, r.download)

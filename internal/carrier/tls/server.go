@@ -2,7 +2,6 @@ package tls
 
 import (
 	"crypto/tls"
-	"net"
 	"net/http"
 	"net/netip"
 	"slices"
@@ -51,23 +50,6 @@ func NewServer(door *login.Door, padding carrier.Padding, h carrier.ServerHandle
 	return &Server{pools: newPools(shares), door: door, padding: padding, handler: h, idle: carrier.IdleTimeout, crowded: carrier.CrowdedTimeout, streams: map[carrier.ID]*stream{}}
 }
 
-// Listener tunes the connections that ln accepts for a lossy link. It cannot
-// wait to see which are carriers, since the handshake needs that the most.
-func Listener(ln *net.TCPListener) net.Listener { return tunedListener{ln} }
-
-type tunedListener struct{ *net.TCPListener }
-
-func (ln tunedListener) Accept() (net.Conn, error) {
-	c, err := ln.AcceptTCP()
-	if err != nil {
-		return nil, err
-	}
-	if raw, err := c.SyscallConn(); err == nil {
-		tune(raw)
-	}
-	return c, nil
-}
-
 // TakeOver turns r's connection into a carrier, if r asks for that with a good
 // cookie. If not, it reports false and has touched nothing.
 func (s *Server) TakeOver(w http.ResponseWriter, r *http.Request) bool {
@@ -90,6 +72,10 @@ func (s *Server) TakeOver(w http.ResponseWriter, r *http.Request) bool {
 	if direct {
 		accept.Set("Sec-Websocket-Protocol", keys.name())
 	}
+	dressed := direct && !lean && s.padding > 0
+	if dressed {
+		login.LengthenAnswer(accept)
+	}
 	ws, err := upgrader.Upgrade(w, r, accept)
 	if err != nil { // and the upgrader has answered
 		s.door.Leave(id)
@@ -99,10 +85,10 @@ func (s *Server) TakeOver(w http.ResponseWriter, r *http.Request) bool {
 	if secure, ok := conn.(*tls.Conn); ok { // behind a proxy it is not
 		conn = secure.NetConn()
 	}
-	if tcp, ok := conn.(*net.TCPConn); ok {
-		_ = tcp.SetKeepAlive(false) // it would wake a phone's radio
+	c := newStream(socketOf(conn), s.padding, s.pools)
+	if dressed {
+		c.toDress = dressedRecords
 	}
-	c := newStream(newSocket(conn, relayWindow), s.padding, s.pools)
 	if c.framing, c.varies = newWebSocket(ws), !lean; direct {
 		c.goDirect(keys, down, up)
 		c.maySkip = !s.NeverSkips

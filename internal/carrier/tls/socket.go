@@ -38,6 +38,7 @@ type socket struct {
 	// These are the writer's.
 	adoptions   *share.Quota[netip.Prefix] // nil if it cannot move
 	window      int
+	numbering   usertcp.Numbering
 	askAt       time.Duration
 	expectsLoss bool // before it has seen any
 
@@ -68,7 +69,7 @@ func (s *socket) leaveKernel() bool {
 	if !s.adoptions.Take(s.source(), 1) {
 		return false
 	}
-	own, err := usertcp.Adopt(s.Conn.(*net.TCPConn), s.window)
+	own, err := usertcp.Adopt(s.Conn.(*net.TCPConn), s.window, s.numbering)
 	if errors.Is(err, usertcp.ErrBusy) {
 		s.askAt = clock() + retryBusy
 	}

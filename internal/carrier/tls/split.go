@@ -33,6 +33,7 @@ type splitter struct {
 	varies    bool   // its lengths, unlike a lean carrier, on which every byte counts
 	greeted   bool   // it has told the peer that it joins
 	number    uint16 // of the last split
+	opening
 }
 
 func appendControl(dst []byte, what uint16, parts ...[]byte) []byte {
@@ -58,6 +59,10 @@ func appendPadding(dst []byte, most int) []byte {
 // writeFirst writes about the first n bytes of data, which are whole messages, in records of at most
 // about size. It returns how many bytes it wrote, and the messages that are left.
 func (s *stream) writeFirst(data []byte, n, size int) (wrote int, rest []byte, err error) {
+	if s.toDress > 0 && n <= firstRecord {
+		return s.writeOpening(data, n)
+	}
+	s.toDress = 0 // long records are a download's, whatever went before
 	young, splits := s.socket.meter.Traffic().BytesSent < youngBytes, s.peerJoins.Load() && !s.peerOutOfOrder.Load()
 	// On a lossy link, a message in two segments would be late twice as often, and a segment has little room to spare.
 	if lossy := size < maxBundle; !s.varies || s.greeted && (!splits || len(data) < longMessage || lossy && !young) {
@@ -86,12 +91,23 @@ func (s *stream) writeFirst(data []byte, n, size int) (wrote int, rest []byte, e
 	return len(out), rest, s.framing.write(out, size)
 }
 
+// writeOpening is writeFirst for a carrier's first records.
+func (s *stream) writeOpening(data []byte, n int) (wrote int, rest []byte, err error) {
+	out := s.dress(nil, data[:n], s.pools == clientPools)
+	return len(out), data[n:], s.framing.write(out, maxBundle)
+}
+
 func startsLong(messages []byte) bool {
 	return wholeMessages(messages, 0) >= longMessage && carrier.Type(messages[lengthSize]) != carrier.Control
 }
 
+// startsWithHead reports whether a record must end with the first of messages, which is a head or a blank.
 func startsWithHead(messages []byte) bool {
-	return len(messages) >= controlSize && [carrier.HeaderSize]byte(messages[lengthSize:]) == [...]byte{byte(carrier.Control), 0, messageHead}
+	if len(messages) < controlSize || carrier.Type(messages[lengthSize]) != carrier.Control {
+		return false
+	}
+	what := binary.BigEndian.Uint16(messages[lengthSize+1:])
+	return what == messageHead || what == blankRecord
 }
 
 // split appends the head of the first of messages, and leaves its tail in its place.

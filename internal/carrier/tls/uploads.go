@@ -88,15 +88,23 @@ func (r *requests) post(body []byte) {
 		sent := time.Now()
 		if response, err := r.do(request); err == nil {
 			r.heed(response.StatusCode, len(body), sent)
-			_, _ = io.CopyN(io.Discard, response.Body, maxHead) // a CDN may take many cancelled requests for an attack
-			response.Body.Close()
+			discard(response)
 		}
 	}()
 	<-written
 }
 
+// discard reads an answer to its end, since a CDN may take many cancelled requests for an attack.
+func discard(response *http.Response) {
+	_, _ = io.CopyN(io.Discard, response.Body, maxHead)
+	response.Body.Close()
+}
+
 // heed learns from the answer to an upload of so many bytes.
 func (r *requests) heed(status, size int, sent time.Time) {
+	if status != http.StatusNoContent && status != http.StatusNotFound {
+		r.troubled(false)
+	}
 	switch status {
 	case http.StatusNoContent:
 		r.limits.passed(size)

@@ -36,7 +36,7 @@ type claimed struct {
 // claim takes the connection of the TCP socket fd from the kernel, with a backlog of at
 // most so many bytes. The socket stays behind, deaf, so that the kernel sends no reset.
 // After an error it is as it was.
-func claim(fd, backlog int) (s claimed, err error) {
+func claim(fd, backlog int, numbering Numbering) (s claimed, err error) {
 	local, err1 := unix.Getsockname(fd)
 	remote, err2 := unix.Getpeername(fd)
 	protocol, err3 := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PROTOCOL)
@@ -60,6 +60,9 @@ func claim(fd, backlog int) (s claimed, err error) {
 	if err != nil {
 		s.tap.Close()
 		return s, err
+	}
+	if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+		numbering.follow(s.tap, info.Segs_out)
 	}
 	// If this process is killed, the deaf socket must not go on sending a FIN for minutes.
 	_ = unix.SetsockoptLinger(fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})

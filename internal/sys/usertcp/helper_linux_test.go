@@ -27,12 +27,12 @@ func TestMain(m *testing.M) { bedtest.Main(m) }
 
 // adopt takes c from the kernel of a host, with a helper that it starts there.
 func adopt(t *testing.T, h *testbed.Host, c net.Conn) (own *usertcp.Conn) {
-	if err := h.Namespace().Do(func() error { _, err := usertcp.Adopt(c.(*net.TCPConn), 1<<20); return err }); !errors.Is(err, usertcp.ErrNoHelper) {
+	if err := h.Namespace().Do(func() error { _, err := usertcp.Adopt(c.(*net.TCPConn), 1<<20, usertcp.Numbering{}); return err }); !errors.Is(err, usertcp.ErrNoHelper) {
 		t.Fatalf("with no helper: %v", err)
 	}
 	testkit.Must(h.Spawn("helper", exec.Command(bedtest.Binary(t), "tcp-helper")))
 	testkit.Eventually(t, "the connection is adopted", func() bool {
-		return h.Namespace().Do(func() (err error) { own, err = usertcp.Adopt(c.(*net.TCPConn), 1<<20); return err }) == nil
+		return h.Namespace().Do(func() (err error) { own, err = usertcp.Adopt(c.(*net.TCPConn), 1<<20, usertcp.Numbering{}); return err }) == nil
 	})
 	own.Set(usertcp.Settings{Rate: 1e6, Segment: 1208})
 	return own
@@ -140,7 +140,10 @@ func TestManyConnectionsShareFewRawSocketsAndEachHearsItsOwnPeer(t *testing.T) {
 			own = adopt(t, site.Host, socket)
 		}
 		testkit.Eventually(t, "the connection is adopted", func() bool {
-			return own != nil || site.Host.Namespace().Do(func() (err error) { own, err = usertcp.Adopt(socket.(*net.TCPConn), 1<<20); return err }) == nil
+			return own != nil || site.Host.Namespace().Do(func() (err error) {
+				own, err = usertcp.Adopt(socket.(*net.TCPConn), 1<<20, usertcp.Numbering{})
+				return err
+			}) == nil
 		})
 		defer own.Abort()
 		pieces := make(chan []byte, 2) // the first may have come through the kernel
@@ -208,7 +211,7 @@ func TestAHelperThatDoesNotAnswerHoldsUpNoWriter(t *testing.T) {
 		c := testkit.Must(net.Dial("tcp", ln.Addr().String()))
 		defer c.Close()
 		start := time.Now()
-		if _, err := usertcp.Adopt(c.(*net.TCPConn), 1<<20); !errors.Is(err, usertcp.ErrBusy) || time.Since(start) > 3*time.Second {
+		if _, err := usertcp.Adopt(c.(*net.TCPConn), 1<<20, usertcp.Numbering{}); !errors.Is(err, usertcp.ErrBusy) || time.Since(start) > 3*time.Second {
 			t.Errorf("after %v: %v", time.Since(start), err)
 		}
 		return nil
