@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/netip"
-	"strings"
 	"sync"
 
 	"larchway.example/larchway/internal/base/seal"
@@ -31,7 +30,9 @@ type Door struct {
 	evict   func(carrier.ID)
 	places  *share.Table[netip.Prefix, carrier.ID]
 	refused uint64
-	inside  map[carrier.ID]struct{}
+	inside  map[carrier.ID]origin
+	lacking census // of those inside
+	goesBy  int    // the field by which places are held
 	count   uint32
 }
 
@@ -42,7 +43,8 @@ func NewDoor(secret carrier.Secret, limit int) *Door {
 		cookie: cookieName(secret),
 		limit:  limit,
 		places: share.NewTable[netip.Prefix, carrier.ID]("carriers", limit),
-		inside: map[carrier.ID]struct{}{},
+		inside: map[carrier.ID]origin{},
+		goesBy: ownField,
 		count:  rand.Uint32(),
 	}
 }
@@ -64,7 +66,7 @@ func (d *Door) Admit(r *http.Request, kind carrier.Kind) (id carrier.ID, key sea
 	n, ok := d.Verify(r, kind)
 	if ok {
 		fresh := d.Seen.first(n)
-		if id, ok = d.enter(fresh, kind, d.sourceOf(r)); fresh && !ok {
+		if id, ok = d.enter(fresh, kind, originOf(r, d.BehindProxy)); fresh && !ok {
 			r.Header.Del("Cookie") // the site may be a third party's, and reached in the clear
 			r.Header.Del("Sec-Websocket-Protocol")
 		}
@@ -75,19 +77,6 @@ func (d *Door) Admit(r *http.Request, kind carrier.Kind) (id carrier.ID, key sea
 	return id, keyedHash(d.secret, purposeKey, kind, n), true
 }
 
-// sourceOf returns whose place a carrier takes. A proxy adds its client's address at the end of X-Forwarded-For.
-// Once a carrier has come without one, the proxy is known not to, and a client may have made up what is there.
-func (d *Door) sourceOf(r *http.Request) netip.Prefix {
-	from, _ := netip.ParseAddrPort(r.RemoteAddr)
-	source := share.Source(from.Addr())
-	if hops := strings.Join(r.Header.Values("X-Forwarded-For"), ","); d.BehindProxy && d.places.Held(source) == 0 {
-		if client, err := netip.ParseAddr(strings.TrimSpace(hops[strings.LastIndex(hops, ",")+1:])); err == nil {
-			return share.Source(client)
-		}
-	}
-	return source
-}
-
 // NackKey returns the key that [NackKey] gave a client with that nonce.
 func (d *Door) NackKey(n Nonce) seal.Secret { return keyedHash(d.secret, purposeNack, carrier.QUIC, n) }
 
@@ -95,6 +84,9 @@ func (d *Door) NackKey(n Nonce) seal.Secret { return keyedHash(d.secret, purpose
 func (d *Door) Leave(id carrier.ID) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if from, ok := d.inside[id]; ok {
+		d.lacking.count(from, -1)
+	}
 	delete(d.inside, id)
 	d.places.Remove(id)
 }
@@ -135,7 +127,7 @@ func (d *Door) Verify(r *http.Request, kind carrier.Kind) (n Nonce, ok bool) {
 	return n, hmac.Equal(value[len(n):][:tagSize], want[:tagSize])
 }
 
-func (d *Door) enter(fresh bool, kind carrier.Kind, from netip.Prefix) (carrier.ID, bool) {
+func (d *Door) enter(fresh bool, kind carrier.Kind, from origin) (carrier.ID, bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if !fresh || !d.hasRoomLocked(from) {
@@ -156,25 +148,40 @@ func (d *Door) enter(fresh bool, kind carrier.Kind, from netip.Prefix) (carrier.
 func (d *Door) Inherit(id carrier.ID, from netip.Addr) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.placeLocked(id, share.Source(from))
+	d.placeLocked(id, originAt(from))
 }
 
-func (d *Door) placeLocked(id carrier.ID, from netip.Prefix) {
-	d.inside[id] = struct{}{}
-	if victim, evicted := d.places.Add(from, id); evicted {
+func (d *Door) placeLocked(id carrier.ID, from origin) {
+	d.inside[id] = from
+	d.lacking.count(from, 1)
+	if victim, evicted := d.places.Add(from.source(d.goesBy), id); evicted {
 		go d.evict(victim) // which calls Leave
 	}
 }
 
 // hasRoomLocked never has one address make way for another that would then hold as many.
-func (d *Door) hasRoomLocked(from netip.Prefix) bool {
+func (d *Door) hasRoomLocked(from origin) bool {
 	if d.limit == 0 || d.places.Used() < int64(d.limit) {
 		return d.limit > 0
 	}
+	d.goByLocked(d.lacking.believed(from))
 	largest, held := d.places.Largest()
-	if d.evict == nil || held <= d.places.Held(from)+1 {
+	if d.evict == nil || held <= d.places.Held(from.source(d.goesBy))+1 {
 		d.places.Dropped(largest)
 		return false
 	}
 	return true
+}
+
+// goByLocked has each place held by the source in a field. That matters only once the relay is full.
+func (d *Door) goByLocked(field int) {
+	if field == d.goesBy {
+		return
+	}
+	d.goesBy = field
+	for id, from := range d.inside {
+		if d.places.Remove(id) { // or it is making way already
+			d.places.Add(from.source(field), id)
+		}
+	}
 }

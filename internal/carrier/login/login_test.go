@@ -3,9 +3,11 @@ package login
 import (
 	"crypto/x509"
 	"errors"
+	"fmt"
 	"math/big"
 	"net/http"
 	"net/netip"
+	"strings"
 	"testing"
 	"time"
 
@@ -116,15 +118,63 @@ func TestOneAddressCannotKeepOthersOutBehindAProxy(t *testing.T) {
 	}
 }
 
+// In each arrangement U is the user's address, N a number of his, and E the address of whichever server of the CDN he has reached.
+// F is what he has put in the header himself, which a proxy that appends leaves there.
+func TestOneAddressCannotKeepOthersOutBehindAnyChainOfProxies(t *testing.T) {
+	for _, headers := range [][]string{
+		{"X-Forwarded-For: FU"},
+		{"X-Forwarded-For: FU, E"},
+		{"X-Forwarded-For: FU,E, 10.0.0.1"},
+		{"X-Forwarded-For: FU", "X-Forwarded-For: E"},
+		{"X-Forwarded-For: FU:PORT, E:PORT"},
+		{"X-Forwarded-For: F[2001:db8:N::PORT]:PORT, E"},
+		{"X-Forwarded-For: F::ffff:U"},
+		{"X-Forwarded-For: E", "CF-Connecting-IP: U"},
+		{"X-Forwarded-For: E", "CloudFront-Viewer-Address: 2001:db8:N:0:0:0:0:PORT:PORT"},
+		{"X-Forwarded-For: F", "X-Real-IP: U"},
+		{`Forwarded: Fproto=https;For="U:PORT", for=E;by=_hidden`},
+	} {
+		for _, forges := range []bool{false, true} {
+			door := NewDoor(relay.Secret, 4)
+			door.BehindProxy = true
+			door.OnEvict(door.Leave)
+			dials := 0
+			admit := func(user int, forges bool) bool {
+				dials++
+				r, forged := request(relay), ""
+				r.RemoteAddr = "127.0.0.1:1"
+				if forges {
+					forged = fmt.Sprintf("203.0.113.%d, ", dials)
+					r.Header.Set("True-Client-IP", fmt.Sprint("203.0.113.", dials))
+				}
+				fill := strings.NewReplacer("For=", "For=", "PORT", fmt.Sprint(1000+dials), "F", forged,
+					"U", fmt.Sprint("192.0.2.", user), "N", fmt.Sprint(user), "E", fmt.Sprint("198.51.100.", dials))
+				for _, line := range headers {
+					name, value, _ := strings.Cut(line, ": ")
+					r.Header.Add(name, strings.TrimSuffix(fill.Replace(value), ", "))
+				}
+				_, _, ok := door.Admit(r, carrier.TLS)
+				return ok
+			}
+			for range 4 {
+				admit(66, forges)
+			}
+			if !admit(1, false) || admit(66, forges) {
+				t.Errorf("with %q and a hog that forges (%t), another was refused or the hog got more", headers, forges)
+			}
+		}
+	}
+}
+
 func TestMemoryOfCookiesIsBounded(t *testing.T) {
 	door := NewDoor(relay.Secret, 1)
 	numbered := func(i int) Nonce { return Nonce{byte(i), byte(i >> 8), byte(i >> 16)} }
 	const total = 2*remembered + 1
 	for i := range total {
-		id, _ := door.enter(door.Seen.first(numbered(i)), carrier.TLS, netip.Prefix{})
+		id, _ := door.enter(door.Seen.first(numbered(i)), carrier.TLS, originAt(netip.Addr{}))
 		door.Leave(id)
 	}
-	if _, ok := door.enter(door.Seen.first(numbered(total-remembered)), carrier.TLS, netip.Prefix{}); ok {
+	if _, ok := door.enter(door.Seen.first(numbered(total-remembered)), carrier.TLS, originAt(netip.Addr{})); ok {
 		t.Error("forgot a cookie too soon")
 	}
 	if n := door.Seen.nonces.Len(); n > 2*remembered {
