@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
+	"net/url"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -51,6 +52,7 @@ func openACME(config Config) (certificates, error) {
 		// The other challenge needs port 80, which a relay does not open.
 		DisableHTTPChallenge: true,
 	}}
+	a.issuer.Profile = profileFor(config.Name, a.issuer.CA)
 	if config.ACMERoots != "" {
 		roots, err := textfile.ReadPEM(config.ACMERoots)
 		if err != nil {
@@ -85,6 +87,15 @@ func openACME(config Config) (certificates, error) {
 		},
 	})
 	return a, nil
+}
+
+// profileFor returns the kind of certificate to ask an authority for. Let's Encrypt has only one for IP addresses.
+func profileFor(name, directory string) string {
+	u, err := url.Parse(directory)
+	if err == nil && net.ParseIP(name) != nil && strings.HasSuffix(u.Hostname(), ".api.letsencrypt.org") {
+		return "shortlived"
+	}
+	return ""
 }
 
 // acmeFolder reports the writes that fail, for which a renewal raises no event.

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 )
 
@@ -16,10 +17,18 @@ var errUnknownName = errors.New("no certificate for that name")
 
 // certificate returns the one for a hello. An error reaches the visitor as TLS's internal error, as Caddy's does.
 func (s *Site) certificate(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
-	if s.Hidden() && !s.serves(strings.ToLower(hello.ServerName)) {
+	if s.Hidden() && !s.serves(strings.ToLower(hello.ServerName)) && !s.isChallenge(hello) {
 		return nil, errUnknownName
 	}
 	return s.certificates.get(hello)
+}
+
+// isChallenge reports that an authority is checking the site's IP address, for which it sends a name under arpa (RFC 8738).
+func (s *Site) isChallenge(hello *tls.ClientHelloInfo) bool {
+	if _, asks := s.certificates.(*acmeCertificates); !asks || net.ParseIP(s.name) == nil {
+		return false
+	}
+	return strings.HasSuffix(hello.ServerName, ".arpa") && slices.Equal(hello.SupportedProtos, []string{acmeProtocol})
 }
 
 // Hidden reports whether the site answers only to its own names.

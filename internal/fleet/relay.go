@@ -53,7 +53,15 @@ var hostPattern = regexp.MustCompile(`^([a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?\.)*[a
 const maxServerName = 128
 
 func (r *Relay) validate() error {
-	return errors.Join(checkAddr(r.Addr), CheckServerName(r.ServerName), r.checkCDNHost(), r.checkEndpoints())
+	return errors.Join(checkAddr(r.Addr), r.checkServerName(), r.checkCDNHost(), r.checkEndpoints())
+}
+
+// checkServerName also takes the IP address that a certificate is for. A hello then has no name.
+func (r *Relay) checkServerName() error {
+	if ip, err := netip.ParseAddr(r.ServerName); err == nil && ip.Unmap().WithZone("").String() == r.ServerName {
+		return nil
+	}
+	return CheckServerName(r.ServerName)
 }
 
 func (r *Relay) checkEndpoints() error {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net/netip"
 
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/fleet"
@@ -24,14 +25,14 @@ func (a *Authority) checkNode(n *Node) error {
 	case n.CDNHost != "" && !n.Settings.BehindProxy:
 		return errors.New("cdn-host is for a relay with behind-proxy")
 	case n.Settings.OwnCertificate() && n.ServerName == "":
-		return errors.New("a relay with a certificate of its own needs the server name that it is for")
+		return errors.New("a relay with a certificate of its own needs the server name or IP address that it is for")
 	case !n.Settings.OwnCertificate() && n.Pin != carrier.Pin{}:
 		return errors.New("a pin is for a relay with a certificate of its own; a generated one is always pinned")
 	}
 	if n.State == fleet.Retired {
 		return nil // wherever a seized relay has moved, it can be retired
 	}
-	if err := cmp.Or(n.checkHopRole(), a.checkApartFromMirrors(n), a.checkSpares(n)); err != nil {
+	if err := cmp.Or(n.checkAddressAsName(), n.checkHopRole(), a.checkApartFromMirrors(n), a.checkSpares(n)); err != nil {
 		return err
 	}
 	first, last := n.ports()
@@ -52,6 +53,22 @@ func (a *Authority) checkNode(n *Node) error {
 			return fmt.Errorf("address %s clashes with %s %q at %s (an exit also uses the two ports after its own)",
 				n.Addr, other.Role, other.Name, other.Addr)
 		}
+	}
+	return nil
+}
+
+// checkAddressAsName applies to a relay whose server name is an IP address.
+func (n *Node) checkAddressAsName() error {
+	ip, _ := netip.ParseAddr(n.ServerName)
+	switch {
+	case !ip.IsValid():
+		return nil
+	case !n.Settings.OwnCertificate():
+		return errors.New("a server name may be an IP address only with a certificate for it: add --acme or --cert-file")
+	case ip != n.Addr.Addr():
+		return fmt.Errorf("the server name %s is not the relay's IP address, %s", ip, n.Addr.Addr())
+	case n.MayMove():
+		return errors.New("a relay whose certificate is for its IP address cannot move: use a domain, or no spares and no --move-within")
 	}
 	return nil
 }
