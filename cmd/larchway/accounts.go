@@ -26,6 +26,9 @@ import (
 	"larchway.example/larchway/internal/fleet/service"
 	"larchway.example/larchway/internal/fleet/service/api"
 	"larchway.example/larchway/internal/fleet/service/pages"
+	"larchway.example/larchway/internal/fleet/service/panel"
+	"larchway.example/larchway/internal/fleet/service/watch"
+	"larchway.example/larchway/internal/metrics"
 )
 
 func init() {
@@ -37,9 +40,10 @@ func init() {
 func accountsServeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "serve NET",
-		Short: "Serve a JSON API for accounts, in the manner of Marzban's",
+		Short: "Serve a web panel, and a JSON API for accounts in the manner of Marzban's",
 		Long: `Serve the API through which shops and bots issue and change accounts. /openapi.json
-describes it, and "larchway accounts admin add" makes a token for it.
+describes it, and "larchway accounts admin add" makes a token for it. A browser
+finds the web panel at the same address, and logs in with such a token.
 
 In production, give a file from "larchway accounts key add" in place of the folder NET,
 so that the root key can stay offline. Several instances can share one PostgreSQL
@@ -56,6 +60,7 @@ that has no API, which can be open to the public. "larchway pages set" says wher
 	database := f.String("database", "", "a postgres:// `URL` or an SQLite file (default: the folder's own log, or accounts.db beside the key)")
 	cert, key := f.String("tls-cert", "", "a PEM `file` with the certificate chain"), f.String("tls-key", "", "a PEM `file` with its private key")
 	perSecond := f.Int("rate", 1000, "the `number` of requests that each admin may make in a second")
+	metricsAddr := f.String("metrics", "off", "the `address` at which Prometheus can read the whole fleet's /metrics, with no password")
 	prepareCells, servePages := cellFlags(f), pagesFlags(cmd)
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	return onFolder(cmd, func(cmd *cobra.Command) error {
@@ -89,6 +94,12 @@ that has no API, which can be open to the public. "larchway pages set" says wher
 			return err
 		}
 		defer stopPages()
+		watcher := watch.New(mandate, s.Nodes())
+		exporter, err := metrics.Serve(metrics.Config{Addr: *metricsAddr, Health: func() error { return api.Discreet(s.Fault()) }}, watcher.Export(s.Fault))
+		if err != nil {
+			return err
+		}
+		defer exporter.Close()
 		cli.OutliveHangup()
 		// The service outlasts the requests that are under way at a signal.
 		ctx, stop := context.WithCancel(context.WithoutCancel(cmd.Context()))
@@ -97,8 +108,9 @@ that has no API, which can be open to the public. "larchway pages set" says wher
 		defer stop()
 		running.Go(func() { s.Run(ctx) })
 		running.Go(func() { runCells(ctx) })
-		log.Info("listening", "addr", listener.Addr())
-		return serveAdmins(cmd.Context(), listener, addresses.Before(api.Handler(ctx, s, addCells, *perSecond)))
+		running.Go(func() { watcher.Run(ctx) })
+		log.Info("listening", "addr", listener.Addr(), "panel", panel.Path, "metrics", exporter)
+		return serveAdmins(cmd.Context(), listener, addresses.Before(panel.Before(api.Handler(ctx, s, watcher, addCells, *perSecond))))
 	})
 }
 

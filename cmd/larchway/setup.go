@@ -491,7 +491,7 @@ func (r *setupRun) warnOfFaults(cmd *cobra.Command) error {
 // shellWord returns a path as the user would type it in a command.
 func shellWord(path string) string {
 	switch {
-	case regexp.MustCompile(`^[\w/.-]+$`).MatchString(path):
+	case regexp.MustCompile(`^[\w/.-][\w/.:@-]*$`).MatchString(path):
 		return path
 	case runtime.GOOS == "windows":
 		return `"` + path + `"`

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,6 +15,7 @@ import (
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/fleet/kit"
+	"larchway.example/larchway/internal/fleet/service/panel"
 	"larchway.example/larchway/internal/fleet/setup"
 )
 
@@ -214,9 +216,23 @@ func (r *setupRun) reportAccounts(cmd *cobra.Command, host fleet.Mirror) {
 	w := cmd.ErrOrStderr()
 	fmt.Fprintf(w, "The accounts service runs on this server with a delegated key, which lasts a year or more from each run of this. "+
 		"Its API is at %s there, and \"larchway accounts admin add %s --name bot\" makes a token for it.\n", r.server.APIAddr(), shellWord(r.net))
+	fmt.Fprintln(w, panelAdvice(r.server.Target, r.server.APIAddr()))
 	if listen := r.accounts.Listen; listen.IsValid() && !r.server.Owns(host.Addr.Addr()) {
 		fmt.Fprintf(w, "Have the CDN pass requests on to https://%s, and accept a self-signed certificate there. The CDN can read the pages.\n", netip.AddrPortFrom(r.server.Addr, listen.Port()))
 	}
+}
+
+// panelAdvice says how to reach the panel of a service that listens at an address of a server.
+func panelAdvice(server setup.Target, listen string) string {
+	addr, err := netip.ParseAddrPort(listen)
+	if err != nil || !addr.Addr().IsLoopback() { // the operator has chosen it
+		return "Its web panel is at " + panel.Path + " of that address, and takes such a token."
+	}
+	words := server.Forward(addr)
+	for i, word := range words {
+		words[i] = shellWord(word)
+	}
+	return fmt.Sprintf("For its web panel, run \"%s\", open http://127.0.0.1:%d%s and log in with such a token.", strings.Join(words, " "), addr.Port(), panel.Path)
 }
 
 func sharesRelay(a *authority.Authority, ip netip.Addr) bool {

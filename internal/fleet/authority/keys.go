@@ -24,7 +24,8 @@ type ServiceKey struct {
 	Credentials fleet.Credentials // its seed gives the signing key too
 	Grant       []byte
 	Secrets     secrets
-	Exits       [][]byte // signed records; it learns of later ones from these
+	Exits       [][]byte                // signed records; it learns of later ones from these
+	Names       map[fleet.NodeID]string `json:",omitempty"` // of the nodes, when it was made
 }
 
 func (k *ServiceKey) signer() fleet.Signer {
@@ -36,6 +37,8 @@ type Mandate struct {
 	Registrar *Registrar
 	Identity  *fleet.Identity
 	Nodes     [][]byte // signed records with which to find the fleet
+
+	names map[fleet.NodeID]string
 }
 
 // Mandate returns one with the root key and the folder's own log. It may be used after Close.
@@ -46,7 +49,7 @@ func (a *Authority) Mandate() (*Mandate, error) {
 	}
 	r := &Registrar{secrets: a.secrets, signer: a.signer, sealer: a.sealer, db: new(*a.db)}
 	identity, err := credentials.Identity(fleet.RoleService)
-	return &Mandate{r, identity, ledger.Signed(a.ExitRecords())}, err
+	return &Mandate{r, identity, ledger.Signed(a.ExitRecords()), a.nodeNames()}, err
 }
 
 // OpenServiceKey reads a ServiceKey's file. The caller says where the log of its Registrar is kept.
@@ -68,7 +71,7 @@ func OpenServiceKey(path string) (*Mandate, error) {
 	}
 	r := &Registrar{secrets: k.Secrets, sealer: sharedSealer(k.Secrets.Secret)}
 	r.useLog(&logdb.DB{Authority: identity.Authority, Signer: k.signer(), Grant: grant})
-	return &Mandate{r, identity, k.Exits}, nil
+	return &Mandate{r, identity, k.Exits, k.Names}, nil
 }
 
 // NewServiceKey writes a ServiceKey to a file, which appears only once the key is logged and so can be revoked.
@@ -88,7 +91,7 @@ func (a *Authority) NewServiceKey(name string, expires time.Time, out string) er
 	if err != nil {
 		return err
 	}
-	k := &ServiceKey{Secrets: a.secrets, Exits: ledger.Signed(a.ExitRecords())}
+	k := &ServiceKey{Secrets: a.secrets, Exits: ledger.Signed(a.ExitRecords()), Names: a.nodeNames()}
 	if k.Credentials, err = a.signer.IssueUntil(expires, fleet.RoleService, number, randomSeed()); err != nil {
 		return err
 	}

@@ -49,10 +49,7 @@ func (a *Authority) NewMonitor() (m Monitor, err error) {
 	if err != nil {
 		return m, err
 	}
-	m.Exits, m.Names = ledger.Signed(a.ExitRecords()), map[fleet.NodeID]string{}
-	for _, n := range a.nodes {
-		m.Names[n.ID] = n.Name
-	}
+	m.Exits, m.Names = ledger.Signed(a.ExitRecords()), a.nodeNames()
 	m.Credentials, err = a.signer.Issue(fleet.RoleMonitor, m.ID, randomSeed())
 	return m, err
 }

@@ -142,6 +142,9 @@ func (a *Authority) nodeRow(n *Node, whole bool) entry.Row {
 	}
 	add := func(name, value string, stamp uint64) {
 		cells = append(cells, entry.Cell{Field: digestField + 1 + entry.Field(a.sealer.key(name)>>22), Stamp: stamp, Value: a.sealer.seal([]byte(name + "\x00" + value))})
+		if name == "name" {
+			cells = append(cells, entry.Cell{Field: sharedName, Stamp: stamp, Value: a.sealer.sealDetails([]byte(n.Name))})
+		}
 	}
 	for _, addr := range n.Former {
 		add(wasAt+addr.String(), "", 0)
@@ -231,7 +234,7 @@ func (a *Authority) readNode(born uint64, row entry.Cells) (*loggedNode, error) 
 	fields, flags := l.fields(&l.disguise), l.Settings.Flags(l.Role)
 	var digest []byte
 	for c := range row.All() {
-		if c.Field < digestField {
+		if c.Field < digestField || c.Field == sharedName {
 			continue
 		} else if c.Field == digestField {
 			digest, l.Stamp = a.sealer.open(c.Value), c.Stamp

@@ -18,6 +18,9 @@ func (s Survey) Health() Health {
 }
 
 // Runs reports whether a node has just been heard from.
-func (h Health) Runs(id fleet.NodeID) bool {
-	return h[id] != "" && h[id] != HealthDown && h[id] != HealthUnknown
+func (h Health) Runs(id fleet.NodeID) bool { return NodeState{Health: h[id]}.Runs() }
+
+// Runs reports whether the node has just been heard from, so that its Load is known.
+func (n NodeState) Runs() bool {
+	return n.Health != "" && n.Health != HealthDown && n.Health != HealthUnknown
 }

@@ -52,17 +52,31 @@ func (o *Operator) follow(m authority.Monitor, l directory.Listing) error {
 	if _, err := o.ledger.Add(l.Exits...); err != nil {
 		return err
 	}
-	var nodes []*authority.Node
-	add := func(id fleet.NodeID, r *fleet.Record, spec authority.NodeSpec) {
-		spec.Name = cmp.Or(m.Names[id], authority.NameOf(spec.Role, id))
-		nodes = append(nodes, &authority.Node{NodeSpec: spec, ID: id, State: r.State, Record: r})
-	}
-	for _, r := range o.ledger.ExitRecords() {
-		add(r.Exit.ID, r, authority.NodeSpec{Role: fleet.RoleExit, Addr: r.Exit.Addr, Zone: r.Exit.Zone})
-	}
+	records := o.ledger.ExitRecords()
 	for _, r := range l.Relays {
-		add(r.ID, &fleet.Record{Moves: r.Moves}, authority.NodeSpec{Role: fleet.RoleRelay, Addr: r.Addr, Pool: r.Pool})
+		records = append(records, &fleet.Record{Moves: r.Moves, Pool: r.Pool, Relay: &fleet.Relay{ID: r.ID, Addr: r.Addr}})
 	}
-	o.setNodes(nodes)
+	o.setNodes(nodesOf(records, m.Names))
 	return nil
+}
+
+// Over returns an Operator that can only Survey, for a caller that has the nodes' verified records.
+func Over(identity *fleet.Identity, records []*fleet.Record, names map[fleet.NodeID]string) *Operator {
+	o := &Operator{identity: identity, ledger: ledger.New(identity.Authority, records)}
+	o.setNodes(nodesOf(records, names))
+	return o
+}
+
+func nodesOf(records []*fleet.Record, names map[fleet.NodeID]string) (nodes []*authority.Node) {
+	for _, r := range records {
+		n := &authority.Node{State: r.State, Record: r}
+		if r.Exit != nil {
+			n.ID, n.NodeSpec = r.Exit.ID, authority.NodeSpec{Role: fleet.RoleExit, Addr: r.Exit.Addr, Zone: r.Exit.Zone}
+		} else {
+			n.ID, n.NodeSpec = r.Relay.ID, authority.NodeSpec{Role: fleet.RoleRelay, Addr: r.Relay.Addr, Pool: r.Pool}
+		}
+		n.Name = cmp.Or(names[n.ID], authority.NameOf(n.Role, n.ID))
+		nodes = append(nodes, n)
+	}
+	return nodes
 }

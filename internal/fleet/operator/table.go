@@ -28,14 +28,14 @@ func (s Survey) String() string {
 	fmt.Fprintln(t, "\nRELAY\tADDRESS\tPOOL\tHEALTH\tCARRIERS\tMBIT/S\tFULL\tTO CLIENTS\tWORKED\tUNREACHABLE\tFROZE\tVERSION")
 	for _, r := range s.Relays {
 		load := "-\t-\t-"
-		if r.Health != HealthDown && r.Health != HealthUnknown {
+		if r.Runs() {
 			load = fmt.Sprintf("%d\t%.1f\t%.0f%%", r.Load.Carriers, float64(r.Load.BitsPerSecond)/1e6, 100*r.Load.Fullness)
 		}
 		fmt.Fprintf(t, "%s\t%s\t%s\t%s\t%s\t%s\t%d\t%d\t%d\t%s\n", r.Name, r.Addr, cmp.Or(r.Pool, "-"), r.Health, load, r.Looks,
 			r.QUIC.Worked+r.TLS.Worked, r.QUIC.Unreachable+r.TLS.Unreachable, r.QUIC.Froze+r.TLS.Froze, r.release())
 	}
 	_ = t.Flush() // a bytes.Buffer takes everything
-	if notes := s.notes(); len(notes) > 0 {
+	if notes := s.Notes(); len(notes) > 0 {
 		fmt.Fprintf(&b, "\n%s\n", strings.Join(notes, "\n"))
 	}
 	return b.String()
@@ -65,7 +65,8 @@ func (n NodeState) ownNotes() (notes []string) {
 	return notes
 }
 
-func (s Survey) notes() (notes []string) {
+// Notes returns what needs attention, in sentences.
+func (s Survey) Notes() (notes []string) {
 	var behind, partial, blocked, outdated []string
 	for _, e := range s.Exits {
 		if e.Error != "" {

@@ -2,6 +2,7 @@ package setup_test
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -42,6 +43,17 @@ func TestTheFirstServerServesAddressesOnADelegatedKey(t *testing.T) {
 	sold := w.onServer(first, `curl -sS --noproxy "*" -H "Authorization: Bearer `+token+`" 127.0.0.1:8000/api/user -d "{\"username\": \"bob\"}"`)
 	if addressIn(sold) == "" || w.reaches(site, first+":8000") {
 		t.Errorf("the API is open to all, or answers %s", sold)
+	}
+	advice := regexp.MustCompile(`panel, run "ssh (.*)", open (\S+) `).FindStringSubmatch(said)
+	if advice == nil {
+		t.Fatal("it does not say how to reach the panel")
+	}
+	w.spawn(w.desk, exec.Command("sh", "-c", "exec "+filepath.Join(w.folder, "ssh")+" "+advice[1]))
+	if page, _ := w.must("curl", "-fsS", "--retry", "30", "--retry-delay", "1", "--retry-connrefused", "--noproxy", "*", advice[2]); !strings.Contains(page, "Log in") {
+		t.Errorf("the panel is %s", page)
+	}
+	if page, _ := w.must("curl", "-ksS", "--noproxy", "*", address[:strings.LastIndex(address, "/")]+"/panel/"); strings.Contains(page, "Log in") {
+		t.Error("the public port has the panel")
 	}
 	if log := w.onServer(first, "cat /run/units/larchway-accounts.log"); !strings.Contains(log, "running on a delegated key") {
 		t.Errorf("its log is %s", log)

@@ -60,6 +60,12 @@ func (t Target) args() ([]string, error) {
 	return append(args, "--", user+host), nil
 }
 
+// Forward returns the command with which a user makes a port on the server's loopback their own.
+func (t Target) Forward(addr netip.AddrPort) []string {
+	args, _ := t.args() // it has logged in
+	return slices.Concat([]string{"ssh", "-N", "-L", fmt.Sprintf("%d:%s", addr.Port(), addr)}, args)
+}
+
 // A login is a root shell on a server. It uses the system's ssh, so that the user's keys, known hosts
 // and settings apply, and uses it once, so that each password is asked for once.
 type login struct {

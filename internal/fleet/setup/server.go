@@ -63,7 +63,8 @@ func (f facts) addrAt(key string, i int) netip.Addr {
 
 // A Server is a machine to which we are logged in as root.
 type Server struct {
-	Addr netip.Addr // its public address
+	Target Target
+	Addr   netip.Addr // its public address
 	// ExitAddr is that of its exits, once it has been chosen. It is Addr unless the server has a second.
 	ExitAddr netip.Addr
 
@@ -90,7 +91,7 @@ func Open(ctx context.Context, t Target, addr netip.Addr) (*Server, error) {
 		return nil, fmt.Errorf("running ssh: %w", err)
 	}
 	config := parseFacts(string(text))
-	s := &Server{Addr: addr, indirect: config["proxyjump"] != nil || config["proxycommand"] != nil}
+	s := &Server{Target: t, Addr: addr, indirect: config["proxyjump"] != nil || config["proxycommand"] != nil}
 	if s.login, err = logIn(ctx, t, args); err != nil {
 		return nil, err
 	}

@@ -20,6 +20,7 @@ import (
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/directory"
 	"larchway.example/larchway/internal/fleet/service"
+	"larchway.example/larchway/internal/fleet/service/watch"
 )
 
 const (
@@ -42,6 +43,11 @@ type server struct {
 	listing   directory.Turn         // held by the one request that may read all accounts
 	census    atomic.Pointer[census] // the last one of a large network
 	hasHolds  atomic.Bool
+	watcher   *watch.Watcher
+
+	index       index
+	indexRounds chan chan error // each asks keepIndex to catch up, and takes the result
+	refilling   atomic.Bool     // keepIndex is reading all accounts
 }
 
 // A call is a request from an admin.
@@ -64,6 +70,9 @@ func (s *server) routes() map[string]func(*call) (any, error) {
 		"GET /api/user/{username}/usage":       s.usage,
 		"GET /api/user/{username}/contact":     s.contact,
 		"PUT /api/user/{username}/set-owner":   s.setOwner,
+		"GET /api/user/{username}/qr":          s.qr,
+		"GET /api/users/find":                  s.findQuickly,
+		"GET /api/fleet":                       s.fleet,
 		"GET /api/inbounds":                    listInbounds,
 		"GET /api/system":                      s.system,
 		"GET /api/users":                       s.list,
@@ -77,22 +86,24 @@ func (s *server) routes() map[string]func(*call) (any, error) {
 	}
 }
 
-// Handler serves the API. Each admin may make perSecond requests a second. It ends accounts' holds until ctx ends.
-func Handler(ctx context.Context, to *service.Service, cells Cells, perSecond int) http.Handler {
-	s, mux := &server{service: to, cells: cells, perSecond: perSecond, listing: make(directory.Turn, 1)}, http.NewServeMux()
+// Handler serves the API. Each admin may make perSecond requests a second. It ends accounts' holds and keeps its index until ctx ends.
+func Handler(ctx context.Context, to *service.Service, watcher *watch.Watcher, cells Cells, perSecond int) http.Handler {
+	s := &server{service: to, watcher: watcher, cells: cells, perSecond: perSecond, listing: make(directory.Turn, 1), indexRounds: make(chan chan error)}
 	go s.watchHolds(ctx)
+	go s.keepIndex(ctx)
+	mux := http.NewServeMux()
 	for pattern, handle := range s.routes() {
 		mux.Handle(pattern, s.forAdmins(handle))
 	}
 	mux.Handle("POST /api/admin/token", endpoint(s.logIn))
 	mux.Handle("GET /openapi.json", endpoint(func(*http.Request) (any, error) { return json.RawMessage(description), nil }))
-	mux.Handle("GET /health", endpoint(func(*http.Request) (any, error) { return struct{}{}, discreet(to.Fault()) }))
+	mux.Handle("GET /health", endpoint(func(*http.Request) (any, error) { return struct{}{}, Discreet(to.Fault()) }))
 	mux.Handle("/", endpoint(func(*http.Request) (any, error) { return nil, errNoCall }))
 	return http.MaxBytesHandler(mux, maxBody)
 }
 
-// discreet keeps the exits' addresses from a caller who has shown no token.
-func discreet(err error) error {
+// Discreet keeps the exits' addresses from a caller who has shown no token.
+func Discreet(err error) error {
 	if err != nil {
 		return fmt.Errorf("%w; its log says why", service.ErrUnavailable)
 	}
@@ -164,7 +175,7 @@ func (s *server) forAdmins(handle func(*call) (any, error)) endpoint {
 		}
 		c := &call{Request: r.WithContext(service.WithToken(r.Context(), token)), username: r.PathValue("username")}
 		if c.admin, err = s.service.Admin(r.Context(), token); err != nil {
-			return nil, discreet(err)
+			return nil, Discreet(err)
 		} else if c.admin == "" {
 			return nil, errNoToken
 		}
@@ -186,7 +197,7 @@ func (s *server) logIn(r *http.Request) (any, error) {
 		err = s.refresh(service.WithToken(r.Context(), r.PostFormValue("password")))
 	}
 	if err != nil && !errors.Is(err, errNoToken) {
-		return nil, discreet(err)
+		return nil, Discreet(err)
 	} else if err != nil || name == "" || name != r.PostFormValue("username") {
 		return nil, refusal{http.StatusUnauthorized, "Incorrect username or password"}
 	}

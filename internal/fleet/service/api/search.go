@@ -53,7 +53,7 @@ func (f filter) admits(u authority.User, d details) bool {
 	case f.expiry != nil && (u.Expires.IsZero() || !f.expiry.has(u.Expires)):
 		return false
 	}
-	return f.text == "" || strings.Contains(strings.ToLower(u.Name+"\n"+d.Note), f.text)
+	return f.text == "" || strings.Contains(searchable(u.Name, d.Note), f.text)
 }
 
 func (f filter) admitsStatus(status string) bool {

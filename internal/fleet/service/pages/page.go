@@ -2,11 +2,8 @@ package pages
 
 import (
 	"context"
-	"encoding/base64"
 	"net/http"
 	"time"
-
-	"github.com/skip2/go-qrcode"
 
 	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/client/texts"
@@ -48,9 +45,7 @@ func (s *Server) servePage(w http.ResponseWriter, r *http.Request, account servi
 	v.AtLimit = !v.Refused && s.wasAtLimit(r.Context(), account.User)
 	if link := s.reply(r.Context(), account).Link; link != "" {
 		v.Address, v.Link = api.AddressOf(r, account.Registrar, account.User.Account), link
-		if png, err := qrcode.Encode(v.Address, qrcode.Medium, -8); err == nil { // 8 pixels a module
-			v.QR = "data:image/png;base64," + base64.StdEncoding.EncodeToString(png)
-		}
+		v.QR = api.QRCode(v.Address)
 	}
 	w.Header().Set("Content-Security-Policy", policy)
 	send(w, http.StatusOK, "text/html; charset=utf-8", v.render())

@@ -4,7 +4,6 @@ package accounts
 
 import (
 	"encoding/json"
-	"net/http"
 	"runtime"
 	"strings"
 	"testing"
@@ -15,16 +14,8 @@ import (
 	"larchway.example/larchway/internal/lab/shop"
 )
 
-func (r *rig) contact(name string) (c api.Contact) {
-	request := testkit.Must(http.NewRequestWithContext(r.ctx, http.MethodGet, r.URLs[0]+"/api/user/"+name+"/contact", nil))
-	request.Header.Set("Authorization", "Bearer "+r.Token)
-	response := testkit.Must(http.DefaultClient.Do(request))
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		r.Fatal(response.Status)
-	}
-	testkit.Check(r, json.NewDecoder(response.Body).Decode(&c))
-	return c
+func (r *rig) contact(name string) api.Contact {
+	return get[api.Contact](r, "/api/user/"+name+"/contact")
 }
 
 func TestAnOperatorSeesWhyAUserCannotConnect(t *testing.T) {
