@@ -21,6 +21,7 @@ contents:
   - {src: packaging/systemd/*.service, dst: /usr/lib/systemd/system/}
   - {src: packaging/sysctl.conf, dst: /usr/share/larchway/sysctl.conf}
   - {src: packaging/recipes/*, dst: /usr/share/larchway/recipes/}
+  - {src: packaging/prometheus/*, dst: /usr/share/larchway/prometheus/}
   - {src: packaging/move-hook.sample, dst: /usr/share/larchway/move-hook.sample}
   - {src: LICENSE, dst: /usr/share/doc/larchway/copyright}
   - {src: CHANGELOG.md, dst: /usr/share/doc/larchway/CHANGELOG.md}
