@@ -39,3 +39,11 @@ With advice, we burned the three busiest relays of 14 groups of `lab outages` at
 When UDP is blocked for all users at once, the fleet finds their relays blocked for quic first. Such a relay is therefore now dialled last, where it used to be left out.
 
 **Tests.** `TestAYoungClientWhoseRelaysAreBurnedDialsOneThatTheFleetVouchesFor` and `TestALoneClientSpendsOneDialOnItsBurnedRelays` fail without the fix.
+
+## Healthy carriers that were closed
+
+The storm on `field` also broke `carriers.kept` more often than before, and we had blamed the thinner probing of a late link. The cause was the same turn to TCP. A fade silences all carriers together too,
+and a dial to one of their relays closed that relay's carrier first, even in a pool with room. The carrier now stays open beside the dial, and whichever works first ends the other.
+
+With `lab field --profile field,burn-every=0,penalty=2m --users 1500`, the users who had a promise broken fell from 12 to 7. Failed fetches were 61 in ded8c3e9, 40 with the first fix and 70 with both. They come from a handful of lone
+users, who have no advice, so we read nothing into that. `TestAStallOfTheLinkCostsNoCarrierWhereFlowsFreeze` fails without this change.

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
+	"time"
 
 	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/base/testkit"
@@ -59,5 +60,34 @@ func TestALoneClientSpendsOneDialOnItsBurnedRelays(t *testing.T) {
 			}
 		}}.Try(seed+1, false, Options{}))
 		testkit.Check(t, errors.Join(score.Broken...))
+	}
+}
+
+// A link that stalls also looks like a block of UDP. While the pool has room, the dial over TCP needs no carrier's place.
+func TestAStallOfTheLinkCostsNoCarrierWhereFlowsFreeze(t *testing.T) {
+	t.Parallel()
+	tried := 0
+	for seed := range uint64(8) {
+		score := must(Row{Name: "stall", network: "clean,freeze=50%", play: func(r *trial) {
+			r.warm(period{20 * second, 30 * second})
+			if n := len(r.inUse()); n < 2 || n > 3 {
+				return
+			}
+			r.onEvent = func(e report.Event) {
+				if e.Name == report.Dial && e.Kind == "tls" {
+					tried++
+				}
+				if e.Name == report.CarrierClosed && e.Kind == "quic" {
+					t.Errorf("seed %d: a carrier was closed: %s", seed+1, e.Reason)
+				}
+			}
+			r.begin()
+			r.client.censor("blackout", "", 2500*time.Millisecond)
+			r.end(10 * second)
+		}}.Try(seed+1, false, Options{}))
+		testkit.Check(t, errors.Join(score.Broken...))
+	}
+	if tried == 0 {
+		t.Error("no client dialled over TCP")
 	}
 }

@@ -193,7 +193,12 @@ func (s *Situation) choose(w *want) {
 	relay, ready := s.best(w)
 	refuge := s.refuge(w)
 	w.relay = cmp.Or(w.relay, refuge)
-	if w.relay != nil {
+	hasRoom := len(s.Pool.Carriers) < pool.Size || w.Victim != nil && w.Victim.Judged
+	switch {
+	case w.relay == nil:
+	case w.relay == refuge && hasRoom:
+		relay = refuge // its silent carrier stays open beside the dial, since the link may only have stalled
+	default:
 		relay, w.Victim = w.relay, cmp.Or(s.carrierTo(w.relay), w.Victim)
 	}
 	// The relays that are left may have failed only by this kind.
