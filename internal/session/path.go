@@ -142,8 +142,10 @@ func (s *Session) AddPath(now Time, id PathID, traits Traits, rtt time.Duration,
 		}
 	}
 	if !traits.SelfPaced {
-		s.relieveSilentPaths(rtt)
+		s.control.Joined(s.now, rtt)
 	}
+	s.doubtQuietPaths()
+	s.relieveSilentPaths(rtt)
 	// Joins can reach the exit in any order, and both ends must agree on which path is the newest.
 	s.paths = append(s.paths, p)
 	slices.SortFunc(s.paths, func(a, b *path) int { return cmp.Compare(a.id, b.id) })
@@ -151,19 +153,32 @@ func (s *Session) AddPath(now Time, id PathID, traits Traits, rtt time.Duration,
 	s.reviewPaths()
 }
 
+// doubtQuietPaths follows a join. An end that has sent nothing on an Ordered path cannot have
+// noticed it freeze, so one that is quiet and on trial gets no data until it has answered a probe.
+func (s *Session) doubtQuietPaths() {
+	for _, p := range s.paths {
+		if p.SelfPaced && !p.health.Proven() && !s.sure(p) && p.inflight == 0 {
+			p.pipe.laggingTo = p.next + 1
+		}
+	}
+}
+
 // relieveSilentPaths follows a join with that round trip. If it was prompt while
 // every other path is overdue, those have most likely frozen, and what they hold
 // need not wait for their timeouts.
 func (s *Session) relieveSilentPaths(rtt time.Duration) {
-	s.control.Joined(s.now, rtt)
 	answers := func(p *path) bool { return s.standing(p) != standingNone && !s.overdue(p) }
 	if s.Congested() || slices.ContainsFunc(s.paths, answers) {
 		return
 	}
 	for _, p := range s.paths {
-		if !p.Resends && rtt < p.timeout() {
-			s.presumeAllLost(p)
+		if rtt >= p.timeout() {
+			continue
 		}
+		if p.SelfPaced && p.inflight > 0 {
+			p.pipe.laggingTo = p.next
+		}
+		s.presumeAllLost(p)
 	}
 }
 

@@ -171,7 +171,11 @@ func (s *Session) overdue(p *path) bool {
 
 // suspect reports that p is overdue, and has missed more questions than loss often takes. At 30% loss
 // every other heartbeat goes unanswered, which is no reason to hold a stream back or to prefer a path on trial.
+// A path on trial that lags has most likely frozen.
 func (s *Session) suspect(p *path) bool {
+	if p.lagging() && !p.health.Proven() {
+		return true
+	}
 	return (p.Resends || !p.health.Proven() || p.unanswered >= (s.route.questions().ToBench-1)/2) && s.overdue(p)
 }
 
