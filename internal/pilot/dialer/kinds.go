@@ -307,7 +307,9 @@ func (s *Situation) spareKind(hopeful int) (kind carrier.Kind) {
 	}
 	// A start with a second carrier and a try of that kind could leave no place for a restart.
 	tight := s.History.count == 2 && s.Pool.Budget.Worst(s.Now).Free(s.Now) <= 2 && !s.Freezes()
-	canSpare := tight || !s.lacksSecond(hopeful)
+	// But the user has no service yet if the lone carrier freezes, and a relay that does not is known.
+	doubted := !s.Pool.Any((*pool.Carrier).Trusted) && s.vouchedIsFree()
+	canSpare := tight && !doubted || !s.lacksSecond(hopeful)
 	for kind = range s.kinds() {
 		var works, trusted, trying bool
 		for _, c := range s.Pool.Carriers {
@@ -340,9 +342,13 @@ func (s *Situation) lacksSecond(hopeful int) bool {
 			trusted++
 		}
 	}
-	vouched := func(r fleet.Relay) bool { return s.worksSomehow(r.Addr) && s.carrierTo(&r) == nil }
-	doubted := trusted < 2 && (s.Freezes() || slices.ContainsFunc(s.Directory.Relays(), vouched))
+	doubted := trusted < 2 && (s.Freezes() || s.vouchedIsFree())
 	return hopeful == 1 || hopeful == 2 && shaking || doubted
+}
+
+// vouchedIsFree reports whether the fleet vouches for a relay that has no carrier.
+func (s *Situation) vouchedIsFree() bool {
+	return slices.ContainsFunc(s.Directory.Relays(), func(r fleet.Relay) bool { return s.worksSomehow(r.Addr) && s.carrierTo(&r) == nil })
 }
 
 // lookAgain gives up one carrier of a full set, now and then, to see whether a better
