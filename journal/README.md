@@ -679,6 +679,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [Setup and status told the operator the wrong thing](bugs/what-the-operator-was-told.md)
 - [A client that loses UDP goes on dialling quic](bugs/dials-after-udp-is-lost.md)
 - [Dials that were spent on burned relays](bugs/dials-spent-on-burned-relays.md)
+- [Arriving with no UDP](arriving-without-udp.md)
 - [An exit kept quiet about what it could not do](bugs/what-an-exit-cannot-serve.md)
 - [What a kernel without counts still shows](bugs/what-a-kernel-without-counts-shows.md)
 - [A failover at the end of a drain](bugs/a-failover-at-the-end-of-a-drain.md)

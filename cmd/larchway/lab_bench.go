@@ -49,8 +49,10 @@ The exit status is 0 only if every trial ran and Larchway broke no promise.`,
 			if slices.ContainsFunc(words, bench.IsPeople) {
 				return benchPeople(cmd, config, words, users)
 			}
-			if cmd.Flags().Changed("users") {
-				return errors.New(`--users is only for "people"`)
+			for _, flag := range []string{"users", "group-of"} {
+				if cmd.Flags().Changed(flag) {
+					return fmt.Errorf(`--%s is only for "people"`, flag)
+				}
 			}
 			if config.Scenarios, err = bench.Select(words...); err != nil {
 				return err
@@ -71,6 +73,7 @@ The exit status is 0 only if every trial ran and Larchway broke no promise.`,
 		bench.Self, strings.Join(bench.PeerNames(), ", ")))
 	f.BoolVar(&config.RootClients, "root-clients", false, rootClientsUsage)
 	f.IntVar(&users, "users", 200, "how many to run on people")
+	f.IntSliceVar(&config.GroupsOf, "group-of", nil, "on people, run only the groups of these `users`, who are counted from 0")
 	f.IntVar(&config.Seeds, "seeds", 3, "trials of each tunnel in each scenario; on people, populations to pool, and 1 unless given")
 	f.Uint64Var(&config.FirstSeed, "seed", 1, "the first trial's seed")
 	f.DurationVar(&config.Duration, "for", 0, "length of each trial (default: the scenario's own)")

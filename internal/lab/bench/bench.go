@@ -38,6 +38,8 @@ type Config struct {
 	FirstSeed uint64
 	Duration  time.Duration // replaces each scenario's own, unless zero
 	Parallel  int           // trials at once; if zero, one for every two cores
+	// GroupsOf, if it is not empty, limits a run on People to the groups that have these users, counting from 0.
+	GroupsOf []int
 	// Dir gets the results, and a folder of logs for each trial. It must be
 	// empty or missing. Without one, the logs are thrown away.
 	Dir      string

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -40,6 +41,11 @@ func RunPeople(ctx context.Context, c Config, word string, users int) (*PeopleRe
 	}
 	if users < 1 || users > maxUsers {
 		return nil, fmt.Errorf("the users must number 1 to %d", maxUsers)
+	}
+	for _, n := range c.GroupsOf {
+		if n < 0 || n >= users {
+			return nil, fmt.Errorf("there is no user %d among %d, who are counted from 0", n, users)
+		}
 	}
 	r, err := planPeople(c, people.Censor+strings.TrimPrefix(word, People), users)
 	if err != nil {
@@ -82,6 +88,10 @@ func planPeople(c Config, profile string, users int) (*PeopleReport, error) {
 	}
 	for seed := range uint64(c.Seeds) {
 		for first := 0; first < users; first += groupSize {
+			member := func(n int) bool { return n/groupSize == first/groupSize }
+			if len(c.GroupsOf) > 0 && !slices.ContainsFunc(c.GroupsOf, member) {
+				continue
+			}
 			for _, t := range tunnels {
 				g := &Group{Tunnel: t.Name, Seed: c.FirstSeed + seed, First: first, tunnel: t}
 				if err := g.draw(profile, min(groupSize, users-first), r.Length); err != nil {

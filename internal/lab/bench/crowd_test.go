@@ -29,6 +29,17 @@ func TestEveryTunnelMeetsTheSamePeople(t *testing.T) {
 	}
 }
 
+func TestAGroupThatRunsAloneIsTheSame(t *testing.T) {
+	all := testkit.Must(planPeople(Config{Seeds: 1}, people.Censor, 50))
+	some := testkit.Must(planPeople(Config{Seeds: 1, GroupsOf: []int{31, 39}}, people.Censor, 50))
+	if g, want := some.Groups[0], all.Groups[3]; len(some.Groups) != 1 || g.Network != want.Network || g.NetworkSeed != want.NetworkSeed {
+		t.Errorf("users 31 and 39 gave %v", some.Groups)
+	}
+	if _, err := RunPeople(t.Context(), Config{Seeds: 1, GroupsOf: []int{50}}, People, 50); err == nil || !strings.Contains(err.Error(), "no user 50") {
+		t.Errorf("a user who is not drawn gave %v", err)
+	}
+}
+
 func TestClientsArePhonesUnlessToldOtherwise(t *testing.T) {
 	for _, root := range []bool{false, true} {
 		c := Config{RootClients: root, Tunnels: []string{Self, "old=go", writePeer(t, "name = 'x'\nserver = ['go']\nclient = ['go']"), Self + "+privileged"}}
