@@ -115,6 +115,9 @@ func (s *Session) gathering() time.Duration {
 	if c := &s.congestion; c.backoff > 0 && s.config.Role == Client && c.trip > slowTrip {
 		return min(c.trip/4, longestGathering)
 	}
+	if s.turns.proxied {
+		return s.proxiedGathering()
+	}
 	if s.choked() && !s.receiptsQueue() {
 		return chokedGathering
 	}

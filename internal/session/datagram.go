@@ -157,8 +157,7 @@ func (s *Session) dropSentDatagrams() {
 
 // datagramsFirst reports whether the next datagram goes ahead of streams.
 func (s *Session) datagramsFirst() bool {
-	starving := s.reinjections.starving || s.overloaded()
-	return s.datagrams.share.Ready(s.now+50*time.Millisecond) && (!starving || s.turns.classes[0].Len() == 0)
+	return s.datagrams.share.Ready(s.now+50*time.Millisecond) && (!s.reinjections.starving || s.turns.classes[0].Len() == 0)
 }
 
 // flowletPath keeps datagrams to one path until they pause. Paths overtake each

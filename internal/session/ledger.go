@@ -44,6 +44,7 @@ type sentPacket struct {
 	asks    bool     // needs a receipt, and counts as in flight
 	filler  bool
 	missing bool // a receipt has spoken of it, and said no
+	cover   cover
 	block   *block
 	first   content
 	more    []content
@@ -94,7 +95,7 @@ func (s *Session) record(p *path, d *draft) uint64 {
 	}
 	size := len(d.bytes) + overhead
 	stamp := p.sender.sent(s, p, outgoing{size: size, load: d.load(size), asks: d.asks, haste: d.haste, block: d.block})
-	e := sentPacket{Stamp: stamp, size: uint16(size), uplink: p.uplink, asks: d.asks, filler: d.filler, block: d.block, first: d.first, more: d.more}
+	e := sentPacket{Stamp: stamp, size: uint16(size), uplink: p.uplink, asks: d.asks, filler: d.filler, cover: d.cover, block: d.block, first: d.first, more: d.more}
 	if d.asks {
 		if !p.health.Silent() {
 			p.unanswered = 0
@@ -199,7 +200,11 @@ func (s *Session) lossAt(p *path) Time {
 	if p.judged == p.sent.Len() {
 		return Never
 	}
-	return p.sender.lossAt(s, p, p.sent.At(p.judged))
+	e := p.sent.At(p.judged)
+	if s.turns.proxied && p.SelfPaced && !e.missing {
+		return s.proxiedLossAt(p, e)
+	}
+	return p.sender.lossAt(s, p, e)
 }
 
 func (s *Session) settleAll() {

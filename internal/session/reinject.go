@@ -177,6 +177,8 @@ func (s *Session) planReinjections(usable []*path, resuming bool) {
 func (s *Session) reinjectionRound() (every time.Duration, least, budget int) {
 	sixth := func(d time.Duration) int { return int(s.pace()*d.Seconds()) / 6 }
 	switch {
+	case s.turns.proxied:
+		return reinjectEvery, minReinjection, len(s.streams) * (frameHeader + trickleSize) / trickleShare
 	case s.late():
 		return reinjectEvery, minStrainedReinjection, min(sixth(reinjectEvery), 2*minStrainedReinjection)
 	case s.strained():

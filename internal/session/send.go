@@ -28,6 +28,7 @@ type draft struct {
 	filler  bool
 	bulk    bool
 	lane    lane
+	cover   cover
 	awaited bool // it is part of a page, or the end of a transfer
 	repair  int  // of its bytes on the wire
 	haste   rate.Haste
@@ -164,12 +165,12 @@ func (s *Session) draftPayload(d *draft, usable []*path) *path {
 		return p
 	}
 	s.blocks.on, s.turns.ordered = s.protecting(usable), usable[0].SelfPaced
-	s.turns.steered, s.turns.proxied = usable[0].steered() || steeredMajority(usable), usable[0].proxied()
+	s.turns.steered = usable[0].steered() || steeredMajority(usable)
+	if s.reviewProxied(); s.turns.proxied {
+		return s.draftProxied(d, usable)
+	}
 	if s.turns.crawling = s.pace() < crawl; s.turns.ordered {
 		s.reviewBacklog(usable)
-	}
-	if s.turns.proxied && s.config.Role == Exit {
-		s.shed()
 	}
 	next := s.turns.peek()
 	if yielding {
@@ -348,6 +349,9 @@ func (s *Session) trim() int {
 	return s.config.Trim
 }
 
+// leastFrameRoom is the least that is worth filling with a stream's bytes.
+const leastFrameRoom = 48
+
 // addFrames fills the draft with datagrams, or with signals and the bytes of
 // streams in that lane.
 func (s *Session) addFrames(d *draft, kind work, l lane) {
@@ -365,7 +369,7 @@ func (s *Session) addFrames(d *draft, kind work, l lane) {
 		d.limit -= trim
 		defer func() { d.limit += trim }()
 	}
-	for d.room() >= 48 {
+	for d.room() >= leastFrameRoom {
 		st := s.turns.peek()
 		if st == nil || st.lane() != l && (s.blocks.on || !s.turns.crawling) {
 			return

@@ -74,6 +74,8 @@ func (s *Session) othersMayBeQuicker() bool { return !s.Congested() && !s.late()
 func (st *Stream) patience() time.Duration {
 	s, queued := st.s, st.needsTurn() && st.standstill.tries == 0
 	switch strained := s.strained(); {
+	case s.turns.proxied:
+		return trickleAfter
 	case strained && !s.losing() && !st.needsTurn():
 		// They may have spent their wait in line, and a copy would only lengthen that for the rest.
 		return max(st.place.sentAt, st.reinjectedAt) + reinjectAfter - st.standstill.since
@@ -94,6 +96,8 @@ func (st *Stream) patience() time.Duration {
 // stream stands still, and tries that are most likely on their way would keep it full.
 func (st *Stream) backoff() time.Duration {
 	switch {
+	case st.s.turns.proxied:
+		return longestBackoff
 	case st.needsTurn() && st.s.backedUp():
 		return reinjectEvery
 	case st.needsTurn(), st.trickles():
@@ -142,6 +146,9 @@ func (st *Stream) headSize() int {
 	}
 	if st.s.config.Role == Client && st.beginsLongFlight() {
 		return MaxPacket / 2 // an upload begins with a request too
+	}
+	if st.s.turns.proxied {
+		return trickleSize
 	}
 	if st.shutOut() {
 		return leastReinjectSize

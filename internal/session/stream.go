@@ -46,6 +46,7 @@ type Stream struct {
 
 	standstill   standstill
 	reinjectedAt Time
+	lateTo       Time // see lateMemory
 
 	in        stream.Receiver
 	wantsData bool // the reader is waiting

@@ -50,6 +50,13 @@ func (l *Limit) Sent(now time.Duration, empty bool) Stamp {
 	return Stamp{At: now, Total: l.delivered, spread: float32((now - l.leftAt).Seconds())}
 }
 
+// Ahead returns the bytes that were delivered before a packet that is now receipted, since it left, and how long they took.
+func (l *Limit) Ahead(now time.Duration, sent Stamp) (bytes int, took time.Duration) {
+	// What waited behind a hole comes all at once, and is no sign of speed.
+	spread := time.Duration(float64(sent.spread) * float64(time.Second))
+	return int(l.delivered - sent.Total), max(now-sent.At, spread, time.Millisecond)
+}
+
 // Delivered takes a packet's receipt. All that was delivered since it left was
 // ahead of it, which tells how much can be for a packet to take no longer than budget.
 // window is the path's other bound.
