@@ -28,21 +28,26 @@ var routeTable = "/proc/net/route"
 
 // The columns of routeTable.
 const (
-	deviceColumn, destinationColumn = 0, 1
-	metricColumn, maskColumn        = 6, 7
+	deviceColumn, destinationColumn, gatewayColumn = 0, 1, 2
+	metricColumn, maskColumn                       = 6, 7
 )
 
 // defaultUplinks returns the interfaces that have an IPv4 default route, the preferred
 // first. It returns none if that one is a tunnel, since the user then wants no other.
 // Of the rest, it leaves out tunnels and links that have no signal. It returns none unless at least that many have a route.
+// An interface's further gateways come last.
 func (f *Finder) defaultUplinks(least int) (uplinks []dial.Route) {
 	table, err := os.Open(routeTable)
 	if err != nil {
 		return nil
 	}
 	defer table.Close()
-	devices := defaultDevices(firstRoutes(table))
-	if len(devices) < least {
+	routes := firstRoutes(table)
+	devices, gateways := defaultDevices(routes), laterGateways(routes)
+	if len(gateways) > 0 && !f.mayMark() {
+		gateways = nil
+	}
+	if len(devices)+len(gateways) < least {
 		return nil
 	}
 	for i, name := range devices {
@@ -61,7 +66,7 @@ func (f *Finder) defaultUplinks(least int) (uplinks []dial.Route) {
 			uplinks = append(uplinks, dial.Route{Source: source, Device: name})
 		}
 	}
-	return uplinks
+	return withGateways(uplinks, gateways)
 }
 
 // anywhere is an address for documentation, which only a default route leads to. Nothing is sent there.
@@ -121,16 +126,29 @@ func firstRoutes(table io.Reader) string {
 	return first.String()
 }
 
-// defaultDevices reads the kernel's table of IPv4 routes.
-func defaultDevices(table string) (devices []string) {
-	metrics := map[string]int{}
+// defaultRoutes reads the kernel's table of IPv4 routes, and returns the columns of the default ones, the preferred first.
+func defaultRoutes(table string) (routes [][]string) {
 	for line := range strings.Lines(table) {
-		if f := strings.Fields(line); len(f) > maskColumn && f[destinationColumn] == "00000000" && f[maskColumn] == "00000000" && f[deviceColumn] != "*" && !slices.Contains(devices, f[deviceColumn]) {
-			metrics[f[deviceColumn]], _ = strconv.Atoi(f[metricColumn])
+		f := strings.Fields(line)
+		if len(f) > maskColumn && f[destinationColumn] == "00000000" && f[maskColumn] == "00000000" && f[deviceColumn] != "*" {
+			routes = append(routes, f)
+		}
+	}
+	metric := func(f []string) int {
+		n, _ := strconv.Atoi(f[metricColumn])
+		return n
+	}
+	slices.SortStableFunc(routes, func(a, b []string) int { return cmp.Compare(metric(a), metric(b)) })
+	return routes
+}
+
+// defaultDevices returns their interfaces.
+func defaultDevices(table string) (devices []string) {
+	for _, f := range defaultRoutes(table) {
+		if !slices.Contains(devices, f[deviceColumn]) {
 			devices = append(devices, f[deviceColumn])
 		}
 	}
-	slices.SortStableFunc(devices, func(a, b string) int { return cmp.Compare(metrics[a], metrics[b]) })
 	return devices
 }
 

@@ -19,5 +19,7 @@ func (*Finder) PPPLine() string { return "" }
 // BindToDevice is not supported on this system.
 func BindToDevice(syscall.RawConn, string) error { return errors.ErrUnsupported }
 
+func bindToUplink(c syscall.RawConn, name string) error { return BindToDevice(c, name) }
+
 // HoldPort does nothing, since only one uplink is used here.
 func (*Finder) HoldPort(syscall.RawConn, netip.Addr) {}

@@ -157,6 +157,6 @@ func (f *Finder) ControlFor(r dial.Route) Control {
 				return err
 			}
 		}
-		return BindToDevice(c, r.Device)
+		return bindToUplink(c, r.Device)
 	}
 }
