@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"os/exec"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -69,7 +70,7 @@ func TestAScanFindsThePagesToBeAnOrdinaryServersSecondSite(t *testing.T) {
 
 func TestAFullScanCannotTellTheExitsPortsFromClosedOnes(t *testing.T) {
 	w := newWorld(t)
-	w.addServer(1, false)
+	server := w.addServer(1, false)
 	w.setUp("ada@" + first)
 	control := netip.MustParseAddrPort(w.controlPort(first))
 	isRefused := func(port uint16) bool {
@@ -85,5 +86,23 @@ func TestAFullScanCannotTellTheExitsPortsFromClosedOnes(t *testing.T) {
 	}
 	if isRefused(control.Port()) != isRefused(control.Port()+1) {
 		t.Error("an exit's port is silent, and its neighbour refuses")
+	}
+
+	tables := func() []string {
+		var out strings.Builder
+		list := exec.Command("nft", "list", "tables")
+		list.Stdout = &out
+		testkit.Check(t, server.Start(list))
+		testkit.Check(t, list.Wait())
+		return slices.Collect(strings.Lines(out.String()))
+	}
+	before := tables()
+	w.onServer(first, "systemctl reload larchway-exit@e1; systemctl reload larchway-exit@e2")
+	testkit.Eventually(t, "each new process has a table in place of the old one's", func() bool {
+		after := tables()
+		return len(after) == len(before) && !slices.ContainsFunc(after, func(table string) bool { return slices.Contains(before, table) })
+	})
+	if !isRefused(control.Port()) {
+		t.Error("after an upgrade, an exit's port is silent")
 	}
 }
