@@ -609,6 +609,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [A deleted name went back to its former holder](bugs/a-name-returns-to-its-former-holder.md)
 - [A paused reader lost confirmed bytes, or took a cut for an end](bugs/a-paused-reader-with-a-heartbeat.md)
 - [A shared database, and a pooler](bugs/a-shared-database-and-a-pooler.md)
+- [Two modems on one switch were one uplink](bugs/two-modems-on-one-switch.md)
 - [A link that was replaced still read the mirror](bugs/a-replaced-link-reads-the-mirror.md)
 - [A revoked account's file stays in the mirror](bugs/a-revoked-file-that-stays-in-the-mirror.md)
 - [`node bulk` under sudo leaves deploy.sh to root](bugs/a-script-that-sudo-keeps.md)

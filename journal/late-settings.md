@@ -20,3 +20,4 @@ Only a setting that falls between them can tell. The joined step has the later s
 - A row with an expiry that is extended monthly grows by about 8 bytes a month, and stops at 319, where it stayed at 62. One that is extended hourly stops at 849, where it was 641.
 
 **What remains.** After 60 days of hourly extensions, a setting that is two days late or more keeps up to 30% more of them than it should. An exact answer for every time needs every amount, so no row of bounded size can give it.
+A joined step could also keep its additions' least gap and greatest amount, which bound how much came after a setting. That was not built. It would pass the test, whose sales are perfectly regular, and do little for a real account.
