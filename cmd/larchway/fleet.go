@@ -53,7 +53,7 @@ NET may also be a file from "larchway fleet monitor". The exit status is 1 if no
 		}
 		return err
 	}
-	return cmd
+	return allowingDetour(cmd)
 }
 
 func fleetSyncCommand() *cobra.Command {

@@ -14,6 +14,7 @@ import (
 
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/fleet/operator"
+	"larchway.example/larchway/internal/fleet/setup"
 )
 
 // netArg accepts the one argument of the operator's commands.
@@ -54,19 +55,24 @@ func inFolder(cmd *cobra.Command, work folderWork) error {
 }
 
 // readFolder returns an operator for the folder NET as it is now. Other commands can
-// use the folder while that waits for exits.
+// use the folder while that waits for exits. It may give the command a context with another way to them.
 func readFolder(cmd *cobra.Command) (o *operator.Operator, err error) {
+	var detour setup.Detour
 	err = inFolder(cmd, func(_ *cobra.Command, a *authority.Authority) (err error) {
+		detour = findDetour(cmd, a)
 		o, err = operator.New(a)
 		return err
 	})
+	if err == nil {
+		takeDetour(cmd, detour)
+	}
 	return o, err
 }
 
 func onFolder(cmd *cobra.Command, run func(*cobra.Command) error) *cobra.Command {
 	cmd.Args, cmd.ValidArgsFunction = netArg, completeNet
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return run(cmd) }
-	return cmd
+	return allowingDetour(cmd)
 }
 
 // attempting has a complete command end its attempts as its last step.

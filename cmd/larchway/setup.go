@@ -95,8 +95,7 @@ func (r *setupRun) run(cmd *cobra.Command, args []string) (err error) {
 	if err := r.read(cmd); err != nil {
 		return err
 	}
-	target := setup.Target{Destination: args[0], Messages: cmd.ErrOrStderr(), Password: func(again bool) ([]byte, error) { return askSudoPassword(cmd, again) }}
-	setIf(r.identity != "", &target.Options, []string{"-i", r.identity})
+	target := setup.Target{Destination: args[0], Identity: r.identity, Messages: cmd.ErrOrStderr(), Password: func(again bool) ([]byte, error) { return askSudoPassword(cmd, again) }}
 	if r.server, err = setup.Open(cmd.Context(), target, addr); err != nil {
 		return err
 	}
@@ -120,9 +119,11 @@ func (r *setupRun) run(cmd *cobra.Command, args []string) (err error) {
 			return r.runAccountsOnly(cmd, program)
 		}
 		cmd.SetContext(r.server.WithLogin(cmd.Context()))
+		takeDetour(cmd, setup.Detour{}) // it has a login already, and its checks must see what the firewall admits
 		if err := r.start(cmd, program); err != nil {
 			return err
 		}
+		warnOf(cmd, inFolder(cmd, func(_ *cobra.Command, a *authority.Authority) error { return r.server.SaveLogin(a, r.kitDir()) }))
 		if err := r.serveAccounts(cmd); err != nil && r.pagesURL != "" {
 			return fmt.Errorf("the nodes run, but the accounts service does not: %w", err)
 		} else if err != nil {
@@ -244,7 +245,7 @@ func (r *setupRun) admitOperator(cmd *cobra.Command) error {
 	return r.server.Start(r.nodes)
 }
 
-func (r *setupRun) kitDir() string { return filepath.Join(r.net, "servers") }
+func (r *setupRun) kitDir() string { return kitDirOf(r.net) }
 
 // recognise finds the nodes that the server has already, and takes their address for its own.
 func (r *setupRun) recognise(cmd *cobra.Command, a *authority.Authority) error {

@@ -66,8 +66,7 @@ func (r *hopSetup) run(cmd *cobra.Command, args []string) (err error) {
 	if err != nil {
 		return err
 	}
-	target := setup.Target{Destination: args[0], Messages: cmd.ErrOrStderr(), Password: func(again bool) ([]byte, error) { return askSudoPassword(cmd, again) }}
-	setIf(r.identity != "", &target.Options, []string{"-i", r.identity})
+	target := setup.Target{Destination: args[0], Identity: r.identity, Messages: cmd.ErrOrStderr(), Password: func(again bool) ([]byte, error) { return askSudoPassword(cmd, again) }}
 	if r.server, err = setup.Open(cmd.Context(), target, addr); err != nil {
 		return err
 	}

@@ -86,8 +86,10 @@ func (s *Server) CheckPorts(ctx context.Context, ports []netip.AddrPort) error {
 	return err
 }
 
+const reachWait = 8 * time.Second
+
 func reach(ctx context.Context, dialer proxy.ContextDialer, addr string) error {
-	ctx, cancel := context.WithTimeout(ctx, 8*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, reachWait)
 	defer cancel()
 	conn, err := dialer.DialContext(ctx, "tcp", addr)
 	if err == nil {

@@ -35,8 +35,8 @@ const rootShell = `sh -c 'exec 2>&1; [ "$(id -u)" = 0 ] || set -- sudo -S -p "$(
 
 // A Target says how to log in.
 type Target struct {
-	Destination string   // [USER@]HOST[:PORT]
-	Options     []string // for ssh
+	Destination string // [USER@]HOST[:PORT]
+	Identity    string // the file of a key, if ssh would not find it
 	// Password is called each time that sudo asks for one, and is told if it has refused the last.
 	Password func(again bool) ([]byte, error)
 	// Messages gets what ssh itself says.
@@ -47,7 +47,11 @@ type Target struct {
 func (t Target) args() ([]string, error) {
 	text := strings.TrimPrefix(strings.TrimSpace(t.Destination), "ssh://")
 	at := strings.LastIndex(text, "@") + 1
-	user, host, args := text[:at], text[at:], slices.Clone(t.Options)
+	user, host := text[:at], text[at:]
+	var args []string
+	if t.Identity != "" {
+		args = []string{"-i", t.Identity}
+	}
 	if _, err := netip.ParseAddr(host); err != nil {
 		u, err := url.Parse("//" + host)
 		if err != nil || u.Host != host || u.Hostname() == "" {
@@ -97,18 +101,29 @@ func reservePort() (addr string, release func(), err error) {
 	return addr, func() { holder.Close(); caller.Close() }, nil
 }
 
-func logIn(ctx context.Context, t Target, args []string) (*login, error) {
+// planForwarding returns the options for an ssh that runs a command, and a dialer that makes connections from its server.
+// The caller releases the port once ssh has logged in.
+func planForwarding() (options []string, inside proxy.ContextDialer, release func(), _ error) {
 	forwarder, release, err := reservePort()
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	socks, err := proxy.SOCKS5("tcp", forwarder, nil, proxy.Direct)
+	if err != nil {
+		release()
+		return nil, nil, nil, err
+	}
+	options = []string{"-T", "-D", forwarder, "-o", "LogLevel=error", "-o", "ConnectTimeout=20", "-o", "ServerAliveInterval=15", "-o", "RemoteCommand=none"}
+	return options, socks.(proxy.ContextDialer), release, nil
+}
+
+func logIn(ctx context.Context, t Target, args []string) (*login, error) {
+	own, inside, release, err := planForwarding()
 	if err != nil {
 		return nil, err
 	}
 	defer release()
-	socks, err := proxy.SOCKS5("tcp", forwarder, nil, proxy.Direct)
-	if err != nil {
-		return nil, err
-	}
-	own := []string{"-T", "-D", forwarder, "-o", "LogLevel=error", "-o", "ConnectTimeout=20", "-o", "ServerAliveInterval=15", "-o", "RemoteCommand=none"}
-	l := &login{ssh: exec.CommandContext(ctx, "ssh", slices.Concat(own, args, []string{rootShell})...), inside: socks.(proxy.ContextDialer)}
+	l := &login{ssh: exec.CommandContext(ctx, "ssh", slices.Concat(own, args, []string{rootShell})...), inside: inside}
 	l.ssh.Stderr, l.ssh.WaitDelay = t.Messages, time.Second
 	if l.input, err = l.ssh.StdinPipe(); err != nil {
 		return nil, err

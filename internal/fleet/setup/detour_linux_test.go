@@ -1,0 +1,74 @@
+package setup_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/lab/testbed/bedtest"
+)
+
+// moveHome gives the operator's computer another address, and waits until the exits shut that out.
+func (w *world) moveHome() {
+	testkit.Check(w, w.desk.IP("addr add 11.22.9.9 dev lo\nroute replace %s dev to1 src 11.22.9.9\nroute replace %s dev to2 src 11.22.9.9\n", first, second))
+	testkit.Eventually(w, "the detour", func() bool { return strings.Contains(w.statusSays(), "tries ssh") })
+}
+
+func (w *world) statusSays() string {
+	_, said, _ := w.run(bedtest.Binary(w), "fleet", "status", filepath.Join(w.folder, "larchway-net"))
+	return said
+}
+
+func TestCommandsOutlastAChangeOfTheOperatorsAddress(t *testing.T) {
+	w := newWorld(t)
+	machine := w.addServer(1, true)
+	w.addServer(2, false)
+	w.setUp("ada@" + first)
+	w.setUp("ada@" + second)
+	if said := w.statusSays(); strings.Contains(said, "ssh") {
+		t.Error("it uses ssh needlessly:", said)
+	}
+
+	w.moveHome()
+	if status := w.operate("fleet", "status"); strings.Count(status, " ok ") < 6 || strings.Contains(status, "does not answer") {
+		t.Errorf("the status is\n%s", status)
+	}
+	w.connect(w.operate("user", "add", "--name", "bob", "--expires", "1d"))
+	w.fetch()
+	if shown := w.operate("user", "show", "--name", "bob"); !strings.Contains(shown, "connected since") {
+		t.Errorf("the account is\n%s", shown)
+	}
+	if _, said := w.must(bedtest.Binary(t), "user", "add", "--name", "eve", "--offline", filepath.Join(w.folder, "larchway-net")); strings.Contains(said, "ssh") {
+		t.Error("it calls a server under --offline")
+	}
+	if _, said := w.must(bedtest.Binary(t), "user", "revoke", "--name", "bob", filepath.Join(w.folder, "larchway-net")); !strings.Contains(said, "Told") || strings.Count(said, "tries ssh") != 1 {
+		t.Error("a revocation does not take one login")
+	}
+	testkit.Eventually(t, "every ssh to end with its command", func() bool {
+		sockets, _ := w.must("ss", "-Htnp", "state", "established", "dport", "22")
+		return sockets == ""
+	})
+
+	testkit.Check(t, machine.IP("link set eth0 down\n"))
+	began := time.Now()
+	if said := w.statusSays(); !strings.Contains(said, "did not help") || !strings.Contains(said, "ssh to ada@"+second) || strings.Contains(said, "no exit answers") {
+		t.Error("it does not go on to the second server")
+	}
+	if took := time.Since(began); took > time.Minute {
+		t.Errorf("with a dead server, the command or its ssh takes %v", took)
+	}
+	for _, exit := range []string{"e1", "e2"} {
+		w.operate("node", "retire", "--name", exit, "--seized", "--offline")
+	}
+	if strings.Contains(w.statusSays(), "ssh to ada@"+first) {
+		t.Error("it logs in to a seized server")
+	}
+
+	testkit.Check(t, os.WriteFile(filepath.Join(w.folder, "larchway-net/servers/logins.json"), []byte("{"), 0o600))
+	if said := w.statusSays(); !strings.Contains(said, "logins.json") || !strings.Contains(said, "no exit answers") {
+		t.Error("it does not name the damaged file")
+	}
+}
