@@ -163,6 +163,7 @@ An entry is *current* if no later one overturns its decision or finding. Otherwi
 | [The short address](the-short-address.md) | One secret URL as an account's page, invite and mirror | Current |
 | [Why a user cannot connect](why-a-user-cannot-connect.md) | Where an account's last contact and refusal are kept | Current |
 | [The panel](the-panel.md) | A panel that is a client of the API, its search in memory, and one target for Prometheus | Current |
+| [A new home address](a-new-home-address.md) | Commands that go through ssh when the exits shut the operator out | Current |
 | [Cells](cells.md) | Who is told which address, when the censor holds a thousand accounts | Partly replaced by [What the cells missed](what-the-cells-missed.md) and [Cells that were merged too early](unfinished-tests.md) |
 | [Giving out cells](giving-out-cells.md) | Sealed addresses, and telling a mass burn from an outage, a crash, a freeze or a lie | Partly replaced by [What the cells missed](what-the-cells-missed.md) |
 | [What the cells missed](what-the-cells-missed.md) | Burns that the service did not see, upgrades, sessions that expired, and a censor that sleeps for months | Partly replaced by [Cells that were merged too early](unfinished-tests.md) |
