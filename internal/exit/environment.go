@@ -5,6 +5,7 @@ import (
 
 	"larchway.example/larchway/internal/base/dest"
 	"larchway.example/larchway/internal/base/steer"
+	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/exit/egress"
 	"larchway.example/larchway/internal/exit/mesh"
 	"larchway.example/larchway/internal/fleet"
@@ -23,11 +24,17 @@ type Environment struct {
 	Fleet  Fleet
 	Mesh   Mesh
 	Egress Egress
+	// Trim, if set, gives each session its [session.Config] field of that name. It matters only to those who watch a real link.
+	Trim func() int
 	// Notify, if set, sends a notice to a relay, as a [trunk.Listener] does.
 	Notify func(to trunk.Route, notice []byte)
 	// Isolated and Ways are as a [trunk.Listener]'s.
 	Isolated func() bool
 	Ways     func() []uint16
+}
+
+func systemEnvironment() Environment {
+	return Environment{Clock: loop.SystemClock(), Random: systemRandom{}, Trim: func() int { return carrier.TrimFor(rand.Uint32()) }}
 }
 
 // The exit's time, which starts before it does.

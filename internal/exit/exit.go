@@ -115,7 +115,7 @@ func Start(cfg Config) (*Exit, error) {
 	if err := checkKernel(node.Addr()); err != nil {
 		return nil, err
 	}
-	x := newExit(cfg, Environment{Clock: loop.SystemClock(), Random: systemRandom{}}, runtime.GOMAXPROCS(0))
+	x := newExit(cfg, systemEnvironment(), runtime.GOMAXPROCS(0))
 	growDescriptors(x.memory.socketLimit())
 	if x.loop, err = loop.Start(x.loopConfig()); err != nil {
 		return nil, err

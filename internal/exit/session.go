@@ -63,12 +63,16 @@ type live struct {
 // open makes the session for an epoch that the ledger has just opened.
 func (x *Exit) open(now session.Time, e *entry, o *offer) {
 	rate := int64(o.account.RateKbit) * 1000 / 8
+	trim := 0
+	if x.env.Trim != nil {
+		trim = x.env.Trim()
+	}
 	s := &live{
 		entry: e, exit: x, account: o.account, client: o.hello.Client, opened: now, openedOn: time.Now(),
 		socketsAt: session.Never, closeAt: session.Never, steadyUntil: session.Never, leaving: leaving{next: session.Never},
 		core: session.New(now, session.Config{
 			Role: session.Exit, Pool: x.memory.loans, Seed: x.random.Uint64(),
-			FirstStream: session.StreamID(o.hello.FirstStream), RateLimit: rate, ReadLimit: rate,
+			FirstStream: session.StreamID(o.hello.FirstStream), RateLimit: rate, ReadLimit: rate, Trim: trim,
 		}),
 	}
 	s.credential, s.device.place = credentialOf(&o.hello), o.hello.Place
