@@ -65,6 +65,27 @@ func TestOrdinaryRequestsPassWhereAWebSocketDoesNot(t *testing.T) {
 	})
 }
 
+func TestACarrierPassesAnNginxThatTakesNothingButGET(t *testing.T) {
+	relay, to := behindCDN(t, cdn.Habits{Program: "nginx", Rules: "if ($request_method != GET) { return 405; }"})
+	c := dial(t, to, carrier.Options{})
+	c.echo(t, "the first upload is not lost")
+	var burst []carrier.Message
+	for i := range 100 {
+		burst = append(burst, carrier.Message{Type: carrier.Data, Payload: bytes.Repeat([]byte{byte(255 - i)}, 12*i+16)})
+	}
+	c.Send(burst)
+	for _, m := range burst {
+		c.hear(t, string(m.Payload))
+	}
+	if len(relay.accepted) != 1 {
+		t.Errorf("it took %d carriers", len(relay.accepted))
+	}
+	to.CDNHost, to.ServerName, to.Fingerprint = "", cdn.Host, carrier.Firefox
+	if _, err := tryDial(t, to, carrier.Options{}); !errors.Is(err, carrier.ErrRefused) {
+		t.Errorf("a WebSocket got %v", err)
+	}
+}
+
 // An nginx between a relay and its CDN removes the header that turns buffering off.
 func TestMessagesPassAnNginxThatBuffersResponses(t *testing.T) {
 	_, to := behindCDN(t, cdn.Habits{Program: "nginx", Rules: "proxy_ignore_headers X-Accel-Buffering;"})
@@ -177,7 +198,7 @@ func TestUploadsShrinkToWhatACDNTakes(t *testing.T) {
 
 func TestAClientSaysThatACDNRefusesItsUploads(t *testing.T) {
 	c := dial(t, behindHandler(t, func(w http.ResponseWriter, r *http.Request, proxy http.Handler) {
-		if r.Method == http.MethodPost {
+		if r.Header.Get("Accept") != "text/event-stream" {
 			w.WriteHeader(http.StatusForbidden)
 			return
 		}

@@ -1,7 +1,6 @@
 package tls
 
 import (
-	"bytes"
 	cryptorand "crypto/rand"
 	"io"
 	"math"
@@ -75,15 +74,7 @@ const pagePart, mostParts = 0, 3
 
 func (r *requests) askForParts() {
 	for range 1 + rand.N(mostParts) {
-		go func() {
-			request, err := r.newRequest(r.ctx, http.MethodPost, pagePart, bytes.NewReader(appendPadding(nil, firstRecord)))
-			if err != nil {
-				return
-			}
-			if response, err := r.do(request); err == nil {
-				discard(response)
-			}
-		}()
+		go r.send(r.ctx, http.MethodPost, pagePart, appendPadding(nil, firstRecord))
 	}
 }
 

@@ -24,7 +24,7 @@ import (
 
 // Some CDNs refuse WebSockets, hold a request's body until it is whole, and end a response that
 // takes long. Through those, a carrier is ordinary requests on one HTTP/2 connection, which all have
-// the same cookie. Messages come in the body of a GET, and go in POSTs. This file and uploads.go are
+// the same cookie. Messages come in the body of a GET, and go in POSTs if they can. This file and uploads.go are
 // the client's end, and responses.go is the relay's.
 
 const (
@@ -96,7 +96,7 @@ func (c *conn) openRequests(secure net.Conn, t carrier.Target, o carrier.Options
 	context.AfterFunc(r.ctx, func() { c.socket.Close() })
 
 	number := randomNumber()
-	r.uploads = uploads{limits: newUploadLimits(t.Addr), number: number + 1, batches: make(chan []byte)}
+	r.limits, r.number, r.batches = newUploadLimits(t.Addr), number+1, make(chan []byte)
 	ctx := r.ctx
 	if dressed {
 		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteRequest: func(httptrace.WroteRequestInfo) { r.askForParts() }})

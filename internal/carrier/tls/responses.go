@@ -3,6 +3,7 @@ package tls
 import (
 	"bytes"
 	"context"
+	"encoding/base64"
 	"fmt"
 	"io"
 	"net"
@@ -30,12 +31,21 @@ type Resumable struct {
 
 // takeRequest answers r if it belongs to a carrier of ordinary requests, or opens one.
 func (s *Server) takeRequest(w http.ResponseWriter, r *http.Request) bool {
-	_, digits, _ := strings.Cut(r.URL.RawQuery, "=")
+	query, encoded, hasUpload := strings.Cut(r.URL.RawQuery, inAddress)
+	_, digits, _ := strings.Cut(query, "=")
 	number, err := strconv.ParseUint(digits, 10, 64)
-	wantsDownload := r.Method == http.MethodGet && r.Header.Get("Accept") == eventStream
-	if err != nil || !wantsDownload && r.Method != http.MethodPost {
+	var upload io.Reader
+	switch {
+	case err != nil:
+		return false
+	case r.Method == http.MethodPost:
+		upload = http.MaxBytesReader(w, r.Body, maxUpload)
+	case r.Method == http.MethodGet && hasUpload:
+		upload = base64.NewDecoder(base64.RawURLEncoding, strings.NewReader(encoded))
+	case r.Method != http.MethodGet || r.Header.Get("Accept") != eventStream:
 		return false
 	}
+	wantsDownload := upload == nil
 	nonce, ok := s.door.Verify(r, carrier.TLS)
 	if !ok {
 		return false
@@ -58,7 +68,7 @@ func (s *Server) takeRequest(w http.ResponseWriter, r *http.Request) bool {
 	case wantsDownload:
 		found.(*responses).serveDownload(w, r.ProtoAtLeast(1, 1), first && r.Header.Get(login.PriorityHeader) != "")
 	default:
-		w.WriteHeader(found.(*responses).takeUpload(number, http.MaxBytesReader(w, r.Body, maxUpload)))
+		w.WriteHeader(found.(*responses).takeUpload(number, upload))
 	}
 	return true
 }

@@ -3,22 +3,30 @@ package tls
 import (
 	"bytes"
 	"context"
+	"encoding/base64"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptrace"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 // maxUpload bounds the body of one POST.
 const maxUpload = 4 * maxBundle
 
+// Some CDNs pass nothing but GET. An upload then travels in its address, in base64 after inAddress.
+// With at most maxInAddress bytes, that stays under the 4 KB which is a common limit.
+const inAddress, maxInAddress = "&q=", 2900
+
 // uploads gathers a client's messages for the next POST.
 type uploads struct {
 	limits  *uploadLimits
 	number  uint64 // of the next POST, by which the relay puts them in order
 	batches chan []byte
+	// posted says that a POST has passed, and byGet that a GET has in place of one.
+	posted, byGet atomic.Bool
 }
 
 func (r *requests) write(messages []byte, _ int) error {
@@ -42,6 +50,9 @@ func (r *requests) upload() {
 			}
 		}
 		size := r.limits.bodySize()
+		if !r.posted.Load() {
+			size = min(size, maxInAddress)
+		}
 		waiting = r.gather(waiting, size)
 		n := wholeMessages(waiting, size)
 		r.post(waiting[:n])
@@ -76,22 +87,60 @@ func (r *requests) post(body []byte) {
 	written := make(chan struct{})
 	done := sync.OnceFunc(func() { close(written) })
 	ctx := httptrace.WithClientTrace(r.ctx, &httptrace.ClientTrace{WroteRequest: func(httptrace.WroteRequestInfo) { done() }})
-	request, err := r.newRequest(ctx, http.MethodPost, r.number, bytes.NewReader(body))
-	if err != nil {
-		r.end(err)
-		return
-	}
+	number := r.number
 	r.number++
-	request.Header.Set("Content-Type", "application/octet-stream")
 	go func() {
 		defer done()
 		sent := time.Now()
-		if response, err := r.do(request); err == nil {
-			r.heed(response.StatusCode, len(body), sent)
-			discard(response)
+		if status := r.deliver(ctx, number, body); status != 0 {
+			r.heed(status, len(body), sent)
 		}
 	}()
 	<-written
+}
+
+// deliver returns the status of an upload, or 0 if it has none. Until a POST has passed, one that a
+// CDN refuses is tried again as a GET, which all later ones are if that passes.
+func (r *requests) deliver(ctx context.Context, number uint64, body []byte) (status int) {
+	fits := len(body) <= maxInAddress
+	if r.byGet.Load() && fits {
+		return r.send(ctx, http.MethodGet, number, body)
+	}
+	switch status = r.send(ctx, http.MethodPost, number, body); status {
+	case http.StatusNoContent:
+		r.posted.Store(true)
+	case 0, http.StatusNotFound, http.StatusTooManyRequests, http.StatusServiceUnavailable:
+	default:
+		hasWebSockets := r.optional.IsValid() // which are better
+		if fits && !hasWebSockets && !r.posted.Load() && r.send(r.ctx, http.MethodGet, number, body) == http.StatusNoContent {
+			r.byGet.Store(true)
+			return http.StatusNoContent
+		}
+	}
+	return status
+}
+
+func (r *requests) send(ctx context.Context, method string, number uint64, body []byte) (status int) {
+	var content io.Reader
+	if method == http.MethodPost {
+		content = bytes.NewReader(body)
+	}
+	request, err := r.newRequest(ctx, method, number, content)
+	if err != nil {
+		r.end(err)
+		return 0
+	}
+	if content != nil {
+		request.Header.Set("Content-Type", "application/octet-stream")
+	} else {
+		request.URL.RawQuery += inAddress + base64.RawURLEncoding.EncodeToString(body)
+	}
+	response, err := r.do(request)
+	if err != nil {
+		return 0
+	}
+	discard(response)
+	return response.StatusCode
 }
 
 // discard reads an answer to its end, since a CDN may take many cancelled requests for an attack.
