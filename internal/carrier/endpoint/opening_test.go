@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/carrier"
@@ -49,10 +48,8 @@ func TestARelaysFlightIsAsWideAsCaddysUnlessItsClientIsLean(t *testing.T) {
 func TestARelayProbesThePathAndSendsBareAcknowledgements(t *testing.T) {
 	p := newPath(t, startRelay(t).Addr(), 0, nil)
 	c := dial(t, p.target(), carrier.Options{})
-	for i := range 100 {
-		if c.echo(t, "a message that is longer than an acknowledgement"); i == 20 {
-			time.Sleep(400 * time.Millisecond)
-		}
+	for range 100 {
+		c.echo(t, strings.Repeat("x", 1000))
 	}
 	p.with(func() {
 		if sizes := sizesOf(p.down, false); slices.Min(sizes[2:]) > 25 || slices.Max(sizes) <= 1280 {

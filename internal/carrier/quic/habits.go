@@ -12,11 +12,13 @@ import (
 // After its opening a real connection has a few habits, whose absence would mark a carrier.
 
 const (
-	// A probe waits for so many packets, by when a censor's freeze has begun if it will, and
-	// for about five round trips after the last.
-	probesFrom, probeGap = 12, 300 * time.Millisecond
-	// Before each of so many further packets, a bare acknowledgement is sent with this chance.
-	ackedPackets, ackPercent = 48, 20
+	// Blanks should not come out of a freezing censor's allowance. So they wait until a carrier
+	// has sent more than that, or has gone for so long without using it.
+	allowance, unhurried = 24 << 10, 5 * time.Second
+	// Probes are about five round trips apart.
+	probeGap = 300 * time.Millisecond
+	// Before each of so many messages, a bare acknowledgement is sent with this chance.
+	ackedMessages, ackPercent = 48, 25
 	// Chrome sends a few tiny packets for each long one that comes, and otherwise one in 15 s.
 	tinyRun = 5 * time.Second
 )
@@ -27,27 +29,26 @@ var probeSizes = [...]int{1366, 1409, 1430}
 // siteHabits has a relay's young carrier probe and acknowledge as its site's server
 // would. The packets are blank, so nothing is lost with them. The zero value works.
 type siteHabits struct {
-	messages, probes int
-	probed           time.Time
+	bytes, messages, probes int
+	probed                  time.Time
 }
 
-// next returns the size of a blank to send before the next message, or 0.
-func (h *siteHabits) next() int {
+// before returns the size of a blank to send before m on a carrier of that age, or 0.
+func (h *siteHabits) before(m carrier.Message, age time.Duration) int {
+	if h.bytes += len(m.Payload); h.bytes < allowance && age < unhurried {
+		return 0
+	}
 	switch h.messages++; {
-	case h.messages <= probesFrom:
-		h.probed = time.Now()
 	case h.probes < len(probeSizes) && time.Since(h.probed) > probeGap:
 		h.probes, h.probed = h.probes+1, time.Now()
 		return probeSizes[h.probes-1]
-	case h.messages <= probesFrom+ackedPackets && chance(ackPercent):
+	case h.messages <= ackedMessages && chance(ackPercent):
 		return caddyAck
 	}
 	return 0
 }
 
-func (h *siteHabits) over() bool {
-	return h.probes == len(probeSizes) && h.messages > probesFrom+ackedPackets
-}
+func (h *siteHabits) over() bool { return h.probes == len(probeSizes) && h.messages > ackedMessages }
 
 // A poller breaks up a client's runs of pings. Over HTTP/3 tiny packets only acknowledge,
 // and a page that polls sends requests. A nil one does nothing.

@@ -104,7 +104,7 @@ func (p *peer) add(batch *udpio.Batch, m carrier.Message, r ration) {
 func (p *peer) dress(batch *udpio.Batch, m carrier.Message, to netip.AddrPort) {
 	p.dressMu.Lock()
 	defer p.dressMu.Unlock()
-	if size := p.habits.next(); size > 0 {
+	if size := p.habits.before(m, time.Since(p.accepted)); size > 0 {
 		p.put(batch, blank(size-p.opening.overhead), size, to)
 	}
 	p.opening.arrange([]carrier.Message{m}, func(m carrier.Message, size int) { p.put(batch, m, size, to) })
