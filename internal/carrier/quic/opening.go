@@ -26,7 +26,7 @@ const (
 	// dressedPackets is how many of an end's first packets follow the page load, its stack's included.
 	dressedPackets = 6
 	// The copies of a message differ in length among the first variedPackets, by at least leastDifference.
-	variedPackets, leastDifference = 24, 32
+	variedPackets, leastDifference = 14, 32
 
 	// These are the sizes of Chrome's datagrams and Caddy's, without the other parts of a body.
 	chromeAck, chromeLateAck, chromeRequest, chromeFull = 30, 34, 380, 1244
@@ -92,7 +92,7 @@ func drawResponses() opening {
 	}
 	return opening{
 		parts: parts[:dressedPackets-relayStackPackets], overhead: 1 + numberSize + carrier.HeaderSize + seal.Overhead,
-		acks: []int{caddyAck}, leastBody: caddyResponse, full: siteDatagram, varied: variedPackets,
+		acks: []int{caddyAck}, leastBody: caddyResponse, full: carrier.MaxDatagram, varied: variedPackets,
 	}
 }
 
@@ -143,7 +143,7 @@ func (o *opening) sizeFor(m carrier.Message) int {
 	case acknowledgement:
 		return size
 	case fullPacket:
-		return carrier.MaxDatagram // unlike a blank, it must pass a narrow path
+		return carrier.MaxDatagram
 	case wholeBody:
 		size = max(size, o.leastBody)
 	}
@@ -153,13 +153,28 @@ func (o *opening) sizeFor(m carrier.Message) int {
 // unlike draws a size from that range, and prefers one which is not close to those of the last packets.
 func (o *opening) unlike(least, most int) (size int) {
 	const tries = 16
-	near := func(other int) bool { return max(size-other, other-size) < leastDifference }
 	for range tries {
-		if size = least + rand.IntN(most-least+1); !slices.ContainsFunc(o.last[:], near) {
+		if size = least + rand.IntN(most-least+1); !o.isLikeTheLast(size) {
 			break
 		}
 	}
 	return size
+}
+
+// varyCopy returns the size of m's datagram, which is lengthened only if it would be like the last ones.
+func (o *opening) varyCopy(m carrier.Message) int {
+	if !isLong(m) || len(m.Payload) >= carrier.ShortPayload {
+		return 0
+	}
+	size := o.overhead + len(m.Payload)
+	if o.isLikeTheLast(size) {
+		return o.unlike(size, size+4*leastDifference)
+	}
+	return size
+}
+
+func (o *opening) isLikeTheLast(size int) bool {
+	return slices.ContainsFunc(o.last[:], func(last int) bool { return max(size-last, last-size) < leastDifference })
 }
 
 // arrange passes on all of msgs, and any blanks, each with the size of its datagram, or 0 if that is free.
@@ -180,9 +195,7 @@ func (o *opening) arrange(msgs []carrier.Message, send func(m carrier.Message, s
 	for _, m := range msgs {
 		size := 0
 		if o.varied > 0 {
-			if least := o.overhead + len(m.Payload); len(m.Payload) >= carrier.TinyPayload && len(m.Payload) < carrier.ShortPayload {
-				size = o.unlike(least, least+5*leastDifference)
-			}
+			size = o.varyCopy(m)
 			o.advance(size)
 		}
 		send(m, size)
