@@ -14,6 +14,8 @@ import (
 const (
 	// framing is what a join and a tls carrier add to a session packet, and tcpHeaders what IP and TCP add to a segment.
 	framing, tcpHeaders = 45, 52
+	// A phone takes about so many round trips to notice a loss, ask for skipping and have its path tested.
+	skipRounds = 4
 )
 
 // A phoneCarrier is a tls carrier between a phone and a relay that runs TCP itself.
@@ -58,12 +60,14 @@ func (a *alarm) wake(w *World, at time.Duration, f func()) {
 }
 
 // A direct carrier has the relay's own TCP at one end. The same code stands in for the phone's kernel, which
-// reads in order. It sends as if it never slowed down for loss, so this is no model for uploads.
+// reads in order. Soon after the phone's first loss the relay skips its holes, and until then it never slows down.
 type direct struct {
 	pair  *Pair
 	id    session.PathID
 	sides [2]side // by the direction in which each sends
 	news  alarm
+
+	lost bool // a segment of the phone's has been
 }
 
 // A side is one end of a direct carrier, with the messages that it has written and the other has yet to read.
@@ -109,6 +113,7 @@ func (c *direct) send(dir middlebox.Dir, p session.Packet, deliver func()) {
 	}
 	if dir == middlebox.Up {
 		write()
+		c.flush(dir) // each record has a segment of its own
 	} else if w.TrunkLoss == 0 || w.Random.Float64() >= w.TrunkLoss {
 		w.After(w.trunkDelay(), write)
 	}
@@ -119,9 +124,21 @@ func (c *direct) flush(dir middlebox.Dir) {
 	for segment := s.Poll(w.Now); segment != nil; segment = s.Poll(w.Now) {
 		if at, ok := w.offerSegment(c.pair.flows[c.id], dir, segment.Size()+tcpHeaders); ok {
 			w.After(at-w.Now, func() { c.arrive(dir, segment) })
+		} else if dir == middlebox.Up && segment.Size() > 0 && !c.lost && !w.EarlierRelays {
+			c.lost = true
+			w.After(skipRounds*c.pair.link.RTT, c.skip)
 		}
 	}
 	s.timer.wake(w, s.Deadline(), func() { c.flush(dir) })
+}
+
+func (c *direct) skip() {
+	client := c.pair.Client
+	c.sides[middlebox.Down].Skip(c.pair.w.Now)
+	client.take(func() {
+		client.SetSkipped(client.Now(), c.id, true)
+		client.Flush()
+	})
 }
 
 func (c *direct) arrive(dir middlebox.Dir, segment *usertcp.Segment) {
@@ -130,11 +147,12 @@ func (c *direct) arrive(dir middlebox.Dir, segment *usertcp.Segment) {
 	c.flush(1 - dir)
 	if dir == middlebox.Up {
 		c.report()
+		read := c.sides[middlebox.Down].Expected()
 		from.messages = slices.DeleteFunc(from.messages, func(m *message) bool {
 			if m.missing == 0 {
 				w.After(w.trunkDelay(), m.deliver)
 			}
-			return m.missing == 0
+			return m.missing == 0 || m.end <= read
 		})
 		return
 	}

@@ -39,6 +39,12 @@ func Pair(rtt time.Duration) (ends [2]End) {
 // Set is as a Conn's.
 func (e End) Set(s Settings) { e.m.set(s) }
 
+// Skip has the end skip holes from now on, with no test.
+func (e End) Skip(now time.Duration) { e.m.startSkipping(now, true) }
+
+// Expected returns the offset below which every byte has arrived or been skipped.
+func (e End) Expected() int64 { return e.m.expected }
+
 // Write queues a message, and returns the offset after it.
 func (e End) Write(now time.Duration, l Label) int64 {
 	e.m.label(now, l.Size, []Label{l})
