@@ -1,6 +1,7 @@
 package usertcp
 
 import (
+	"math"
 	"time"
 
 	"larchway.example/larchway/internal/base/ring"
@@ -12,6 +13,11 @@ const (
 	reportsPerRound, minReportGap, maxReportGap = 10, 2 * time.Millisecond, 12 * time.Millisecond
 	// New segments that leave within burstGap of each other show the link's rate when they arrive.
 	burstGap = 200 * time.Microsecond
+
+	// Loss is measured over lossMemory segments. A new connection counts as having seen priorSegments at priorLoss.
+	lossMemory, priorSegments, priorLoss = 200, 4, 0.3
+	// Probes are planned for a loss within these, so that all of them go unanswered only so often.
+	leastLoss, mostLoss, unansweredRisk = 0.001, 0.5, 0.02
 )
 
 // A history is what the reports need to know of a flight.
@@ -46,6 +52,8 @@ type fates struct {
 	sampled   bool          // the first acknowledgement is reported even if it tells nothing, since a queue may stand by the next
 	timed     timedFlight   // by the previous acknowledgement
 	serial    uint32
+	// loss is the share of the last so many first copies that were lost.
+	loss, judged float64
 }
 
 type timedFlight struct {
@@ -211,10 +219,29 @@ func (t *fates) judgeBefore(witness *flight) {
 		f := t.unjudged.Pop()
 		copied := f.copies > 1 && f.secondPlace < witness.firstPlace
 		known := !copied || !f.guessed
-		if r := &f.account.report; f.named && known && len(r.Firsts) < steer.MaxFirsts {
-			r.Firsts = append(r.Firsts, steer.First{Number: f.number, Lost: copied || !f.arrived})
+		if !known {
+			continue
+		}
+		lost := copied || !f.arrived
+		t.countFirst(lost)
+		if r := &f.account.report; f.named && len(r.Firsts) < steer.MaxFirsts {
+			r.Firsts = append(r.Firsts, steer.First{Number: f.number, Lost: lost})
 		}
 	}
+}
+
+func (t *fates) countFirst(lost bool) {
+	t.judged = min(t.judged+1, lossMemory)
+	t.loss -= t.loss / t.judged
+	if lost {
+		t.loss += 1 / t.judged
+	}
+}
+
+// triesNeeded returns how many probes nearly always draw an answer, if acknowledgements are lost as often as segments.
+func (t *fates) triesNeeded() int {
+	loss := min(max(t.loss, leastLoss), mostLoss)
+	return int(math.Ceil(math.Log(unansweredRisk) / math.Log(loss*(2-loss))))
 }
 
 // timeTrain counts the bytes since the last timed flight, if they left in its burst and all arrived.

@@ -87,3 +87,16 @@ func TestAQueueOnTheWayBackIsFoundOnlyByAClockOfMilliseconds(t *testing.T) {
 		}
 	}
 }
+
+// Nothing is lost in a fade, and each probe lengthens the queue that it leaves.
+func TestASteeredConnectionResendsLittleInAFade(t *testing.T) {
+	w := newWire(1, 0)
+	w.ends[0].edgeOfPeer, w.ends[1].window, w.ends[1].edge = maxWindow, maxWindow, maxWindow
+	w.rate = 2e6
+	before := w.watch(time.Second, steer.Plain, 1)[1].last.Counts.Extra
+	w.free = w.now + time.Second
+	got := w.watch(14*time.Millisecond, steer.Plain, 1)[1].last
+	if resent := (got.Counts.Extra - before) / 1428; resent > 7 || got.Through != got.Taken {
+		t.Errorf("%d segments were resent, and the last report was %+v", resent, got)
+	}
+}

@@ -75,7 +75,7 @@ func (s *sender) nextLost(now, heardAt time.Duration) *flight {
 		s.probedAt, f.resent, f.covered = now, true, true
 		return f
 	} else if s.due(now, max(f.sentAt+s.timeout(), s.movedAt+s.margin-s.smoothed/4, s.probeAt(heardAt))) {
-		s.probedAt = now
+		s.countProbe(now)
 	} else {
 		return nil
 	}

@@ -82,6 +82,10 @@ type sender struct {
 	info     Info
 	sampled  bool // info.RTT is newer than the last snapshot
 
+	// So many probes have left, from the one with that serial on, and nothing that left after them has arrived.
+	probes     int
+	firstProbe uint64
+
 	repeater
 	labels
 	fates    fates
@@ -107,7 +111,7 @@ type sender struct {
 
 func newSender(s state) sender {
 	return sender{
-		echoedAt: never, fates: fates{delay: s.MinRTT},
+		echoedAt: never, fates: fates{delay: s.MinRTT, loss: priorLoss, judged: priorSegments},
 		base: s.SendNext, scale: s.SendScale, mss: s.MSS, edgeOfPeer: int64(s.SendWindow),
 		credit: 2 * s.MSS, smoothed: s.RTT, margin: s.RTT / 8, info: Info{RTT: s.MinRTT, MinRTT: s.MinRTT},
 		rate: burst * float64(s.MSS) / max(s.RTT, time.Millisecond).Seconds(), sendAt: never,
@@ -169,6 +173,9 @@ func (s *sender) acknowledged(now time.Duration, ack int64, in *segment) {
 			s.measure(now, s.newestRTT)
 		}
 	}
+	if s.newest >= s.firstProbe || len(s.flights) == 0 {
+		s.probes = 0
+	}
 }
 
 // remove takes out the flights within x, and returns whichever of them and newest was sent last.
@@ -196,7 +203,7 @@ func (s *sender) remove(now time.Duration, x run, newest *flight) *flight {
 			}
 			continue
 		}
-		if f.resent && !f.overtaken && f.serial > s.newest+burst/2 && f.firstSerial > s.newest && s.mayBeFirst(f, x) {
+		if f.resent && !f.overtaken && f.firstSerial > s.newest && s.probedInVain(f, x) {
 			// All that went between its two copies is unanswered, so a long queue is
 			// likelier than their loss. New segments will tell, as in F-RTO (RFC 5682).
 			f.serial, f.sentAt, f.resent = f.firstSerial, f.firstAt, false
@@ -212,6 +219,15 @@ func (s *sender) remove(now time.Duration, x run, newest *flight) *flight {
 	return newest
 }
 
+// probedInVain reports that x, which covers a probe, most likely answers its first copy.
+func (s *sender) probedInVain(f *flight, x run) bool {
+	stamped := s.echoedAt != never && !s.unsacked.suspected() && f.sentAt > f.firstAt+4*stampTick
+	if stamped && x.start == s.acked && s.echoedAt < f.firstAt+2*stampTick {
+		return true
+	}
+	return f.serial > s.newest+burst/2 && s.mayBeFirst(f, x)
+}
+
 // mayBeFirst reports whether x can answer the first copy of f. A timestamp tells, as in
 // RFC 3522, but only in a cumulative acknowledgement. After a fade a wrong yes costs seconds,
 // and on a link that has never been fast, a wrong no.
@@ -219,7 +235,7 @@ func (s *sender) mayBeFirst(f *flight, x run) bool {
 	if s.unsacked.suspected() || s.unsacked.filledBy == f.serial && !s.unsacked.refuted && s.echoedAt != never {
 		return false
 	}
-	return s.echoedAt == never || s.most < burst/2*s.mss || x.start == s.acked && s.echoedAt < f.firstAt+2*time.Millisecond
+	return s.echoedAt == never || s.most < burst/2*s.mss || x.start == s.acked && s.echoedAt < f.firstAt+2*stampTick
 }
 
 // renege sends again what the peer reported, and has since thrown away.

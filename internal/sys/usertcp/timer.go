@@ -12,6 +12,8 @@ const (
 	readerDelay = 5 * time.Millisecond
 	// With fewer bytes in flight, a connection carries only a keep-alive or a receipt.
 	idleBytes = 128
+	// The gap between probes doubles at most so many times.
+	mostDoublings = 4
 	// A queue this long shows a slow link, which is remembered for so long.
 	longQueue, queueMemory = 150 * time.Millisecond, 10 * time.Second
 )
@@ -73,5 +75,18 @@ func (s *sender) leastTimeout() time.Duration {
 func (s *sender) probeAt(heardAt time.Duration) time.Duration {
 	silence := s.probedAt - max(heardAt, s.busySince)
 	gap := max(s.timeout()/8, (silence-2*s.smoothed)/4)
+	if s.steered && s.probes > 0 && s.probes >= s.fates.triesNeeded() {
+		// Loss hardly explains so many, and in a fade they would only lengthen the queue.
+		gap = max(gap, s.timeout()/2<<min(s.probes-s.fates.triesNeeded(), mostDoublings))
+	}
 	return s.probedAt + min(gap, maxProbeGap)
+}
+
+// countProbe takes a probe that is about to leave.
+func (s *sender) countProbe(now time.Duration) {
+	if s.probes == 0 {
+		s.firstProbe = s.serial + 1
+	}
+	s.probedAt = now
+	s.probes++
 }
