@@ -19,6 +19,8 @@ const (
 	maxFed = 1 << 15
 	// A relay may charge the controller so many bytes of its own for each that it is given, and so many at first.
 	extraShare, firstExtra = 5, 64 << 10
+	// Beyond the repeats that it was told to send, that share is only cleanExtra, and extraPerLoss times what it says is lost.
+	cleanExtra, extraPerLoss = 0.1, 6
 	// framing is the most that a join and a carrier add to a packet inside TCP.
 	framing = 50
 )
@@ -57,6 +59,9 @@ type fedPacket struct {
 // steered reports that the uplink's controller paces p.
 func (p *path) steered() bool { return p.feed != nil && p.feed.reach >= reachAssumed && !p.feed.blind }
 
+// bare returns the least round trip that the relay has ever seen, with the trunk's.
+func (f *feed) bare() time.Duration { return f.trunk + f.least }
+
 // fed returns what is remembered of a packet, or nil.
 func (p *path) fed(number uint64) *fedPacket {
 	f := p.feed
@@ -79,12 +84,15 @@ func (p *path) unwrap(low uint32) uint64 { return p.next - 1 - uint64(uint32(p.n
 func (f *feed) remember(e fedPacket, size int) {
 	f.total += uint64(size)
 	e.total = f.total
-	f.extra = min(f.extra+extraShare*size, maxSteered)
+	f.allow(int(min(cleanExtra+extraPerLoss*f.testimony.loss.Value, extraShare) * float64(size)))
 	if f.sent.Len() == maxFed {
 		f.sent.Pop()
 	}
 	f.sent.Push(e)
 }
+
+// allow lets the relay charge so many more bytes.
+func (f *feed) allow(n int) { f.extra = min(f.extra+n, maxSteered) }
 
 // HandleReport takes a report of a path's relay. It may be a lie; see feed_audit.go.
 func (s *Session) HandleReport(now Time, id PathID, r *steer.Report) {
@@ -206,16 +214,17 @@ func (s *Session) steerBy(p *path, r *steer.Report, sampled *fedPacket) {
 		}
 	}
 	if sampled != nil && sampled.charged && !slow {
-		s.steerByDelay(p, sampled.Stamp, uint32(r.Sample.Arrival)+f.clock)
+		s.steerByDelay(p, sampled.Stamp, r.Sample)
 	}
 }
 
-func (s *Session) steerByDelay(p *path, e rate.Stamp, arrival uint32) {
-	u, least := s.uplink(p.uplink), p.feed.delay.Least()
+func (s *Session) steerByDelay(p *path, e rate.Stamp, sample steer.Sample) {
+	u, arrival := s.uplink(p.uplink), uint32(sample.Arrival)+p.feed.clock
+	least, bare := p.feed.delay.Least(), p.feed.bare()
 	siblings := func(o *path) bool { return o.steered() && o.uplink == p.uplink && o.feed.delay.Measured() }
 	for _, o := range s.paths {
 		if siblings(o) && s.standing(o) <= s.standing(p) {
-			least = min(least, o.feed.delay.Least())
+			least, bare = min(least, o.feed.delay.Least()), min(bare, o.feed.bare())
 		}
 	}
 	least = max(least, s.leastTrip()) // whatever a relay says
@@ -234,6 +243,8 @@ func (s *Session) steerByDelay(p *path, e rate.Stamp, arrival uint32) {
 	if s.align(p, dated{e.At, arrival}) {
 		// Whatever the relay says, the packet has not waited for longer than it has been gone.
 		gone := max(s.now-e.At-s.leastTrip(), 0)
+		// Nor for longer than its round trip shows. A path that was aligned in a fade can have too low a base.
+		gone = min(gone, max(p.feed.trunk+sample.Trip.Duration()-bare, 0))
 		if e.Total > u.audit.read {
 			u.audit.read = e.Total
 			p.feed.testimony.readings++

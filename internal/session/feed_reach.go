@@ -69,7 +69,9 @@ func (s *Session) compareReach(p *path, e *sentPacket, rtt time.Duration) {
 	switch {
 	case rtt < link+sameEnd+f.delay.Noise:
 		f.reach = reachClient
-	case f.reach == reachAssumed && (s.now < f.assumedTo || slices.ContainsFunc(s.paths, direct)):
+	case slices.ContainsFunc(s.paths, direct):
+		f.reach = reachAssumed // a queue or jitter can put the proof off for long
+	case f.reach == reachAssumed && s.now < f.assumedTo:
 	case f.receipts >= proxyReceipts:
 		f.reach = reachProxy
 	}

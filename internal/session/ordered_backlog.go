@@ -45,9 +45,9 @@ func (s *Session) backedUp() bool {
 	return s.now < s.pipes.backedUpTo && s.turns.ordered && !s.turns.proxied && !s.allFreeze && s.lonePipe() == nil
 }
 
-// drains reports whether p is likely to deliver all that it holds within span.
+// drains reports whether p is likely to deliver all that it holds within span. For a steered path the controller sees to that.
 func (s *Session) drains(p *path, span time.Duration) bool {
-	return !s.backedUp() || p.inflight < backlogFloor+p.pipe.delivered.Within(s.now, max(span, 3*s.bareTrip(p)))
+	return p.steered() || !s.backedUp() || p.inflight < backlogFloor+p.pipe.delivered.Within(s.now, max(span, 3*s.bareTrip(p)))
 }
 
 // races reports that the stream's first bytes should go on every path now.

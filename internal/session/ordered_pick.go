@@ -142,6 +142,8 @@ func (s *Session) bulkPipe(usable []*path, next *Stream) (best *path) {
 		})
 		page := len(open) > 2 && next.class() < bulkClass
 		switch {
+		case len(open) > 2 && s.turns.steered && s.tier(open[2], usable) < lastTier && s.control.Policed(s.now):
+			open = open[:len(open)-1] // the policer may be one for each flow
 		case page && s.turns.steered && s.tier(open[2], usable) < lastTier:
 			open = open[1:2] // where it waits for none of a download's holes
 		case page && !s.turns.steered && s.turns.classes[1].Len() > maxCopiedBacklog:

@@ -13,6 +13,10 @@ import (
 type pipeSender struct{}
 
 func (pipeSender) choose(s *Session, usable []*path, next payload) choice {
+	if p := s.steeredTrain(usable, next); p != nil {
+		p.noteBulk(next.lane)
+		return choice{path: p}
+	}
 	p, protect := s.pickPipe(usable, next.work, next.lane, next.stream)
 	if p != nil && p.steered() {
 		return s.paceSteered(p, next, protect)
@@ -22,7 +26,7 @@ func (pipeSender) choose(s *Session, usable []*path, next payload) choice {
 
 func (pipeSender) ready(s *Session, p *path, ahead time.Duration) bool {
 	if p.steered() && s.turns.ordered && !s.allFreeze {
-		return uplinkSender{}.ready(s, p, ahead)
+		return s.steeredReady(p, ahead)
 	}
 	return !s.allFreeze || p.inflight < allowanceWindow // a receipt will make room
 }
@@ -116,7 +120,7 @@ func (pipeSender) timedOut(s *Session, p *path, e *sentPacket) {
 		return // it holds nothing else up
 	}
 	if p.steered() && s.now >= s.behindAt(p) {
-		p.feed.slowTo = s.now + slowFor
+		s.markSlow(p)
 	}
 	p.pipe.laggingTo = p.oldest() + uint64(p.judged) + 1
 }

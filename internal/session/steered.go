@@ -22,9 +22,11 @@ const (
 	// A repeat costs as much as its packet, and counts repeatCost times against repair's share of the link.
 	// There is one fewer for each debtPerRepeat that this is overdrawn, and for each backlogPerRepeat short flights that wait.
 	repeatCost, debtPerRepeat, backlogPerRepeat = 2, 300 * time.Millisecond, 4
+	// Above keptRepeatLoss, one is kept whatever the debt, since most fetches would meet a hole without it.
+	keptRepeatLoss = 0.02
 	// A path is late once a packet that left behindBy later has arrived on another. One that stays so is avoided for slowFor.
 	behindBy, slowFor = 60 * time.Millisecond, 10 * time.Second
-	// A relay's resends are charged in lumps, once they have left. A short flight may pass so much of that debt.
+	// A relay's resends are charged in lumps, once they have left. A short flight may pass all of that debt, and at least so much.
 	steeredLead = 40 * time.Millisecond
 	// pairedTrain lengthens a train that is timed by TCP's acknowledgements, which come for every second segment.
 	pairedTrain = 4
@@ -59,13 +61,31 @@ func (s *Session) paceSteered(p *path, next payload, protect bool) choice {
 	return c
 }
 
+// steeredReady reports whether the pacer lets a packet onto p, which may go so far ahead of its time.
+func (s *Session) steeredReady(p *path, ahead time.Duration) bool {
+	if s.inTrain() && s.route.train.path == p {
+		return true
+	}
+	if ahead >= steeredLead { // as only a short flight may
+		ahead = max(ahead, s.control.Owed(s.now))
+	}
+	return uplinkSender{}.ready(s, p, ahead)
+}
+
 // continuesSteered reports whether a run may go on, on a path that is SelfPaced, which then carries bulk.
 func (s *Session) continuesSteered(p *path) bool {
 	if !p.steered() || !s.hasRoom(p) {
 		return false
 	}
-	p.pipe.bulkTo = p.next + 1
+	p.noteBulk(noLane)
 	return true
+}
+
+// noteBulk takes the lane of p's next packet.
+func (p *path) noteBulk(l lane) {
+	if l > shortLane {
+		p.pipe.bulkTo = p.next + 1
+	}
 }
 
 // care returns how p's relay should send a packet.
@@ -86,7 +106,7 @@ func (s *Session) care(p *path, d *draft) steer.Care {
 	case d.lane == datagramLane && len(d.bytes) > MaxPacket/2:
 		return steer.Hurried // a video's copies would fill the link
 	case d.lane <= shortLane, !p.carriesBulk():
-		return s.repeated(len(d.bytes) + overhead)
+		return s.repeated(p, len(d.bytes) + overhead)
 	case d.awaited:
 		return steer.Hurried
 	}
@@ -94,14 +114,18 @@ func (s *Session) care(p *path, d *draft) steer.Care {
 }
 
 // repeated returns the care for a packet that a short flight or a call may wait for, and counts its copies as repair.
-func (s *Session) repeated(size int) steer.Care {
+func (s *Session) repeated(p *path, size int) steer.Care {
 	copies := int(math.Ceil(math.Log(holeRisk) / math.Log(min(s.control.Loss().Bound(), floodLoss))))
 	repeats, _ := steer.Repeated(copies - 1).Repeats()
 	repeats -= int(s.blocks.budget.Debt(s.now)/debtPerRepeat) + s.turns.classes[0].Len()/backlogPerRepeat
+	if s.control.Loss().Share() > keptRepeatLoss && s.turns.classes[0].Len() < 2*backlogPerRepeat {
+		repeats = max(repeats, 1)
+	}
 	if repeats <= 0 {
 		return steer.Hurried
 	}
 	s.chargeRepair(repeatCost * repeats * size)
+	p.feed.allow(repeats * (size + framing))
 	return steer.Repeated(repeats)
 }
 
@@ -166,6 +190,16 @@ func (s *Session) emptiest(paths []*path) *path {
 	})
 }
 
+// markSlow has a path that has fallen behind avoided, and its reports ignored. The last one is spared, or the controller would hear nothing.
+func (s *Session) markSlow(p *path) {
+	takesOver := func(o *path) bool {
+		return o != p && o.uplink == p.uplink && o.steered() && o.sound() && s.now >= o.feed.slowTo
+	}
+	if slices.ContainsFunc(s.paths, takesOver) {
+		p.feed.slowTo = s.now + slowFor
+	}
+}
+
 // behindAt returns when a steered path will have fallen behind the others, unless its relay hears of more.
 func (s *Session) behindAt(p *path) Time {
 	oldest, through := p.fed(p.feed.through), s.uplink(p.uplink).throughAt
@@ -173,7 +207,8 @@ func (s *Session) behindAt(p *path) Time {
 		return Never
 	}
 	// The acknowledgement of a lone segment is delayed or lost, and then that of its resend may be.
-	trip := p.feed.delay.Least()
+	// Behind a queue, the relay waits that much longer before it resends.
+	trip := max(p.feed.delay.Least(), p.feed.delay.Smoothed, s.now-through)
 	patience := trip + behindBy + time.Duration(8*s.control.Loss().Share()*float64(trip))
 	if through < oldest.At+patience {
 		return Never // the whole link may have stopped since

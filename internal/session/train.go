@@ -13,14 +13,28 @@ type train struct {
 	at     Time
 	left   int // packets
 	filler bool
+	short  bool // it began with a short flight or a datagram
 }
 
-// trainPath returns the path on which the next packet should follow the last, or nil.
+// trainPath returns the path on which the next packet should follow the last, or nil. A steered path's sender sees to its own trains.
 func (s *Session) trainPath(usable []*path) *path {
-	if t := &s.route.train; s.inTrain() && slices.Contains(usable, t.path) && s.allowed(t.path) {
+	if t := &s.route.train; s.inTrain() && !t.path.steered() && slices.Contains(usable, t.path) && s.allowed(t.path) {
 		return t.path
 	}
 	return nil
+}
+
+// steeredTrain returns the steered path on which a packet should follow the last, or nil.
+// Short flights and long ones share no train, since each would then wait behind the other's holes.
+func (s *Session) steeredTrain(usable []*path, next payload) *path {
+	t := &s.route.train
+	if !s.inTrain() || next.work != workStream || t.short != (next.lane == shortLane) {
+		return nil
+	}
+	if !t.path.steered() || !slices.Contains(usable, t.path) || !s.hasRoom(t.path) || !s.allowed(t.path) {
+		return nil
+	}
+	return t.path
 }
 
 func (s *Session) inTrain() bool { return s.route.train.left > 0 && s.route.train.at == s.now }
@@ -35,17 +49,17 @@ func (s *Session) couple(d *draft, p *path) byte {
 		}
 	case p.steered() && s.turns.steered && !d.filler && s.turns.peek() != nil && !s.allFreeze:
 		// Its relay times it by TCP's acknowledgements, which come in pairs.
-		*t = train{p, s.now, s.control.Train(s.now, d.haste), false}
+		*t = train{path: p, at: s.now, left: s.control.Train(s.now, d.haste), short: d.lane <= shortLane}
 		if t.left > 0 {
 			t.left += pairedTrain
 		}
 	case !p.SelfPaced && (d.filler || s.turns.peek() != nil) && !s.allFreeze:
-		*t = train{p, s.now, s.control.Train(s.now, d.haste), d.filler}
+		*t = train{path: p, at: s.now, left: s.control.Train(s.now, d.haste), filler: d.filler}
 		if d.filler {
 			t.left = min(t.left, 1)
 		}
 	case !p.SelfPaced && s.control.Untimed() && p.health.Proven() && !s.trickles() && !s.flooded():
-		*t = train{p, s.now, min(s.control.Train(s.now, d.haste), 1), true}
+		*t = train{path: p, at: s.now, left: min(s.control.Train(s.now, d.haste), 1), filler: true}
 	}
 	return 0
 }

@@ -59,6 +59,7 @@ func (c *Controller) endDip(now time.Duration) {
 	} else {
 		p.background = low.loss
 	}
+	p.proven = p.usual()
 	passing := max(p.high.delivered(), low.delivered()) / (1 - p.usual())
 	// No limit passes more for being offered less, so then it was a brief outage.
 	outage := p.agreed && p.limit >= slowRate && low.delivered() > 1.2*p.high.delivered()

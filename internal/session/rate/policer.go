@@ -20,6 +20,10 @@ const (
 	maxBackground = 0.55
 	// The first packets of a session are taken to show the background.
 	firstPackets, youngPackets = 30, 200
+	// A background that has crept so far above the proven one may be a policer's doing, and is tested by a dip.
+	mostCreep = 0.1
+	// A link counts as policed until so long after a limit was last believed.
+	policedMemory = 2 * time.Minute
 )
 
 var evidenceOfArrival = math.Log(1 - overshoot)
@@ -29,6 +33,7 @@ type phase uint8
 const (
 	listening  phase = iota
 	confirming       // the rate is held
+	doubting         // a dip will follow, whatever the sample shows
 	dipping
 )
 
@@ -44,6 +49,8 @@ type policer struct {
 	background Mean
 	unhurried  int  // of its first packets, those that left a sender with little to say
 	agreed     bool // the last dip confirmed the background
+	// proven is the background as the first packets or the last dip showed it.
+	proven float64
 	// The share of packets that are lost, and that begin a streak of losses.
 	losses, streaks Mean
 	burst           float64
@@ -63,6 +70,9 @@ type policer struct {
 	// The rate that the last dip found is believed until foundTo.
 	found   float64
 	foundTo time.Duration
+
+	resends bool          // a relay has sent bytes of its own
+	owed    time.Duration // see Controller.Owed
 }
 
 // cap returns the rate, or the limit if that is lower.
@@ -71,6 +81,11 @@ func (p *policer) cap(rate float64) float64 {
 		return min(rate, p.limit)
 	}
 	return rate
+}
+
+// Policed reports that a policer has been found of late.
+func (c *Controller) Policed(now time.Duration) bool {
+	return c.policer.found > 0 && now < c.policer.foundTo+policedMemory
 }
 
 // sample is the loss over a stretch of sending.
@@ -93,6 +108,9 @@ func (p *policer) enter(phase phase) { p.phase, p.evidence, p.sample = phase, 0,
 
 // usual returns the share of packets that are lost whatever the rate.
 func (p *policer) usual() float64 { return min(p.background.Value, maxBackground) }
+
+// crept reports a background that needs a test. A relay's resends come in bursts, which hide a policer from the alarm.
+func (p *policer) crept() bool { return p.resends && p.usual() > p.proven+mostCreep }
 
 // clean reports a link with next to no background loss.
 func (p *policer) clean() bool { return p.background.Value < 0.02 }
@@ -154,6 +172,9 @@ func (c *Controller) Resolved(now time.Duration, s Stamp, streak int) {
 		if p.background.Count(lost, youngPackets); !s.Paced {
 			p.unhurried++
 		}
+		if p.background.Weight <= firstPackets {
+			p.proven = p.background.Value
+		}
 	default:
 		c.test(now, s, streak)
 	}
@@ -170,8 +191,15 @@ func (c *Controller) test(now time.Duration, s Stamp, streak int) {
 		c.rate < slowRate && seen.Weight >= samplePackets/10 && lasted >= longestSample
 	early := lasted >= c.round/2 && seen.Weight >= samplePackets/5*p.burst
 	switch {
+	case p.phase == listening && s.Full && p.crept():
+		p.enter(doubting)
 	case p.phase == listening:
 		c.listen(now, s, streak > 0)
+	case p.phase == doubting:
+		if full {
+			p.high, p.before, p.deeper = p.sample, c.capacity.rate, false
+			c.dip(now, p.high.delivered()/(1-p.proven))
+		}
 	case p.phase == dipping:
 		if full || early && seen.Value == 0 && p.clean() {
 			c.endDip(now)

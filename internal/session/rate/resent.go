@@ -7,9 +7,19 @@ const floodLasts = 2 * time.Second
 
 // Resent accounts for bytes that a relay has sent on its own, such as the resends of its TCP.
 func (c *Controller) Resent(now time.Duration, size int) {
+	c.policer.resends = true
+	debt := c.pacer.Debt(now)
 	c.pacer.Spend(now, size, max(c.rate, c.capacity.rate))
+	c.policer.owed = min(c.policer.owed, debt) + c.pacer.Debt(now) - debt
 	c.pacer.Forgive(now, maxDebt)
 	c.flight.sent(now, size, false, c.last.delay)
+}
+
+// Owed returns how much of the pacer's debt is for such bytes. A short flight gains nothing by waiting
+// for that, since they have already left: a policer has dropped them, or a queue holds it up as long.
+func (c *Controller) Owed(now time.Duration) time.Duration {
+	c.policer.owed = min(c.policer.owed, c.pacer.Debt(now))
+	return c.policer.owed
 }
 
 // Misled starts afresh, since a relay's reports were false. Any flood that they caused

@@ -1,0 +1,60 @@
+package session_test
+
+import (
+	"testing"
+	"time"
+
+	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/lab/model"
+)
+
+// poolOnAPhone runs the main job for 20 s with each of a few seeds. The phone's carriers join one by one.
+func poolOnAPhone(network string) model.Result {
+	var runs []model.Result
+	for seed := range uint64(4) {
+		runs = append(runs, testkit.Must(model.Measure(network, "main-after-idle", 3, 20*time.Second, 1+seed)))
+	}
+	return model.Pool(runs)
+}
+
+// Trains are frequent there, and once had whole copies on the other carriers.
+func TestAPhoneSendsLittleTwiceBesideANeighbour(t *testing.T) {
+	t.Parallel()
+	r := poolOnAPhone("tcp-only,loss=0,queue=500ms,jitter=20ms,neighbours=bbr")
+	if r.Wire > 1.36 {
+		t.Errorf("%.2f bytes were sent for each of payload", r.Wire)
+	}
+}
+
+// Each carrier once seemed to have fallen behind the others, so that all their reports were ignored for 10 s.
+func TestAPhonesDownloadRecoversFromAFade(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		w := testkit.Must(model.New("tcp-only,loss=8%,rate-down=6M,queue=2s; 4s: set rate-down=500k; 5s: set rate-down=6M", 1+seed))
+		p := w.Connect(3)
+		download := p.Transfer(false)
+		w.Every(200*time.Millisecond, 13*time.Second, func() { p.Fetch(new(model.Waits)) })
+		w.Run(9 * time.Second)
+		before := download.Read
+		w.Run(4 * time.Second)
+		if got := download.Read - before; got < 1.3e6 {
+			t.Errorf("seed %d: %d bytes came in 4 s", 1+seed, got)
+		}
+	}
+}
+
+func TestAPolicerOnAPhonesJitteryLinkIsNotTakenForLoss(t *testing.T) {
+	t.Parallel()
+	r := poolOnAPhone("tcp-only,loss=0.1%,rate-down=25M,vary=20%,jitter=30ms,queue=700ms,police-down=10M")
+	if r.Offered > 1.35 || r.Transfer < 3 {
+		t.Errorf("%.2f times what passed was sent, for a download of %.1f Mbit/s", r.Offered, r.Transfer)
+	}
+}
+
+func TestAPhonesDownloadTakesSeveralFlowsIfEachIsPoliced(t *testing.T) {
+	t.Parallel()
+	r := poolOnAPhone("tcp-only,loss=0,flow-police=4M")
+	if fetch, page := r.Fetches.Percentile(0.99), r.Pages.Percentile(0.95); fetch > 700*time.Millisecond || page > 5*time.Second || r.Transfer < 2 {
+		t.Errorf("fetches took %v and pages %v, beside %.1f Mbit/s", fetch, page, r.Transfer)
+	}
+}
