@@ -51,7 +51,7 @@ type feed struct {
 
 type fedPacket struct {
 	rate.Stamp
-	charged bool   // to the controller; if not, the stamp has only the time
+	charged bool   // to the controller; if not, the stamp only places it among those that are
 	judged  bool   // the fate of its first copy has been told
 	total   uint64 // of the path, with this packet
 }
@@ -184,7 +184,7 @@ func (s *Session) steerBy(p *path, r *steer.Report, sampled *fedPacket) {
 	}
 	copies := float64(grown(r.Counts.Copies, f.counts.Copies)) * (1 - u.control.Loss().Measured())
 	var through rate.Stamp
-	if e := p.fed(f.through - 1); e != nil && e.charged {
+	if e := p.fed(f.through - 1); e != nil {
 		through = e.Stamp
 		u.throughAt = max(u.throughAt, e.At)
 	}

@@ -75,4 +75,7 @@ func (s *Session) compareReach(p *path, e *sentPacket, rtt time.Duration) {
 	case f.receipts >= proxyReceipts:
 		f.reach = reachProxy
 	}
+	if last := p.fed(f.through - 1); last != nil && !last.charged && p.steered() {
+		s.uplink(p.uplink).control.Arrived(s.now, last.Stamp, 0) // the path may be taking over from a frozen one
+	}
 }

@@ -41,7 +41,7 @@ func (f *feed) windowOpen() bool { return f.total+MaxPacket+framing <= f.edge }
 
 // sentFed remembers a packet that leaves on a path with a feed, and charges the controller if that paces it.
 func (s *Session) sentFed(p *path, packet outgoing) {
-	e := fedPacket{Stamp: rate.Stamp{At: s.now}}
+	e := fedPacket{Stamp: s.uplink(p.uplink).control.Unpaced(s.now)}
 	if p.steered() && s.turns.ordered {
 		e.Stamp, e.charged = uplinkSender{}.sent(s, p, packet), true
 	}
@@ -106,7 +106,7 @@ func (s *Session) care(p *path, d *draft) steer.Care {
 	case d.lane == datagramLane && len(d.bytes) > MaxPacket/2:
 		return steer.Hurried // a video's copies would fill the link
 	case d.lane <= shortLane, !p.carriesBulk():
-		return s.repeated(p, len(d.bytes) + overhead)
+		return s.repeated(p, len(d.bytes)+overhead)
 	case d.awaited:
 		return steer.Hurried
 	}

@@ -67,7 +67,8 @@ type direct struct {
 	sides [2]side // by the direction in which each sends
 	news  alarm
 
-	lost bool // a segment of the phone's has been
+	lost  bool // a segment of the phone's has been
+	asked bool // and a later one has arrived, so the relay will skip holes
 }
 
 // A side is one end of a direct carrier, with the messages that it has written and the other has yet to read.
@@ -122,14 +123,24 @@ func (c *direct) send(dir middlebox.Dir, p session.Packet, deliver func()) {
 func (c *direct) flush(dir middlebox.Dir) {
 	w, s := c.pair.w, &c.sides[dir]
 	for segment := s.Poll(w.Now); segment != nil; segment = s.Poll(w.Now) {
-		if at, ok := w.offerSegment(c.pair.flows[c.id], dir, segment.Size()+tcpHeaders); ok {
+		at, ok := w.offerSegment(c.pair.flows[c.id], dir, segment.Size()+tcpHeaders)
+		if ok {
 			w.After(at-w.Now, func() { c.arrive(dir, segment) })
-		} else if dir == middlebox.Up && segment.Size() > 0 && !c.lost && !w.EarlierRelays {
-			c.lost = true
-			w.After(skipRounds*c.pair.link.RTT, c.skip)
+		}
+		if dir == middlebox.Up && segment.Size() > 0 {
+			c.watchForHole(ok)
 		}
 	}
 	s.timer.wake(w, s.Deadline(), func() { c.flush(dir) })
+}
+
+// watchForHole takes the fate of a phone's segment.
+func (c *direct) watchForHole(arrives bool) {
+	c.lost = c.lost || !arrives
+	if arrives && c.lost && !c.asked && !c.pair.w.EarlierRelays {
+		c.asked = true
+		c.pair.w.After(skipRounds*c.pair.link.RTT, c.skip)
+	}
 }
 
 func (c *direct) skip() {

@@ -15,6 +15,9 @@ func (c *Controller) Resent(now time.Duration, size int) {
 	c.flight.sent(now, size, false, c.last.delay)
 }
 
+// Unpaced returns the stamp of a packet that is not charged. Its arrival still shows that the link holds none of those before it.
+func (c *Controller) Unpaced(now time.Duration) Stamp { return Stamp{At: now, Total: c.flight.total} }
+
 // Owed returns how much of the pacer's debt is for such bytes. A short flight gains nothing by waiting
 // for that, since they have already left: a policer has dropped them, or a queue holds it up as long.
 func (c *Controller) Owed(now time.Duration) time.Duration {
