@@ -64,4 +64,6 @@ In the SQLite run, a search waited 80 ms for the index even while that was being
 
 The figures are those of `fleet status`, so nodes needed no change. A node's finer metrics, such as unprotected sessions, are not among them.
 
+A real Prometheus 2.42 scraped the service beside those 1.5 million accounts. It ran all 16 of the dashboard's queries, and alerted when the service was stopped, and when a relay was. Grafana was not run.
+
 A delegated key could not read the nodes' names, so every node would have been `exit:4021`. A node's row now repeats its name under the key of details, and a new delegated key has a list for older nodes.

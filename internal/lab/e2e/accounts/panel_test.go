@@ -168,7 +168,7 @@ func TestThePanelShowsTheFleetEvenWithNoExit(t *testing.T) {
 	d := r.openDesk()
 	d.logIn(r.Token)
 	d.click("[href='#fleet']", 1)
-	d.shows("3 of 3 exits answered", "1 of 2 relays", "1 session,", "Peak 1", "later", r.bed.Exits[0].Name, "None is known to be")
+	d.shows("3 of 3 exits answered", "1 of 2 relays", "1 session,", "Peak 1", "Not ok: later", r.bed.Exits[0].Name, "None is known to be")
 	d.await("[...document.querySelectorAll('.plots path')].filter((p) => p.getAttribute('d').match(/^[ML\\d. h]+$/)).length === 3")
 
 	// A relay needs many accounts on a network for a verdict, so this one is made up.

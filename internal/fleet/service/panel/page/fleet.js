@@ -48,7 +48,9 @@ export function showFleet() {
  * @param {Survey} survey
  */
 function showSurvey(view, survey) {
-  const { exits, relays, notes, load, recent } = survey;
+  const { exits, relays, load, recent } = survey;
+  const sick = [...exits, ...relays].filter((node) => node.health !== "ok").map((node) => `${node.name} (${node.health})`);
+  const notes = sick.length > 0 ? [`Not ok: ${sick.join(", ")}`, ...survey.notes] : survey.notes;
   /** @type {(selector: string, children: Element[]) => void} */
   const fill = (selector, children) => one(view, selector, HTMLElement).replaceChildren(...children);
   /** @param {"sessions" | "bits_per_second" | "fullness"} field */
@@ -61,7 +63,7 @@ function showSurvey(view, survey) {
   fill(".plots", [
     plot("Sessions", samples("sessions"), (count) => count.toLocaleString("en")),
     plot("Traffic", samples("bits_per_second"), rate),
-    plot("Fullest exit", samples("fullness"), percent),
+    plot("Fullest exit", samples("fullness"), percent, 1),
   ]);
   const blocked = relays.filter(isTroubled).map(blockRow);
   fill("#blocks", blocked.length > 0 ? blocked : [element("li", "faint", "None is known to be.")]);

@@ -24,17 +24,17 @@ export function line(points, gap) {
 }
 
 /**
- * Plots values from zero to their peak. Times are in seconds.
+ * Plots values from zero to their peak, or to a higher top. Times are in seconds.
  * @param {string} title
  * @param {{time: number, value: number}[]} samples
  * @param {(value: number) => string} format
  */
-export function plot(title, samples, format) {
+export function plot(title, samples, format, top = 0) {
   const [first, last] = [samples[0], samples.at(-1)];
   if (!first || !last) return element("figure", "card", element("figcaption", "title", title), element("div", "faint", "No exit has answered."));
   const peak = Math.max(...samples.map((s) => s.value));
   const span = Math.max(last.time - first.time, 1);
-  const points = samples.map((s) => ({ x: (s.time - first.time) / span, y: s.value / (peak || 1) }));
+  const points = samples.map((s) => ({ x: (s.time - first.time) / span, y: s.value / (Math.max(peak, top) || 1) }));
   const missedSurveys = 35;
   return element("figure", "card",
     element("figcaption", "title", title, element("span", "", format(last.value))),
