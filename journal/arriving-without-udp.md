@@ -55,3 +55,15 @@ If the first then froze, that cost 1.3 s. It now goes to a relay that the fleet 
 | A signed ranking of relays in the link | None here | The bench's links are older than all that its fleet knows |
 
 A client that has run on a network before remembers that it has no UDP, and which relays last. So this is the cost of a first start.
+
+## The carriers after the first
+
+In 40 real visits, 48 of the 100 dials that users with no UDP made in their second minute went to a relay that freezes. For users with UDP it was 4 of 70, with the same advice.
+
+A client tries UDP two or three times before it gives that up, each time at the best relay that is free. Each failure was held against that relay, so its dials over TCP went to the unknown ones, which by then mostly freeze.
+A relay that the fleet vouches for, and that has failed only over UDP, is now *pardoned* while no dial over UDP is answered. In 21 groups of `lab outages`, the second minute's tls dials then brought 318 lasting carriers from 433, where they had brought 247 from 457.
+
+Two more changes are for users [behind a proxy](behind-a-proxy.md), whose rate grows with their number of carriers. Each has a test, and neither was measured by itself with real packets.
+
+- Such a client spends its first minute's dials on tls before it tries UDP again, and a queue on its link no longer puts spares off.
+- A silent tls carrier gives up its place after 20 s, on any network. It used to keep it until it was blamed, which takes a minute where no user has UDP.

@@ -91,3 +91,23 @@ func TestAStallOfTheLinkCostsNoCarrierWhereFlowsFreeze(t *testing.T) {
 		t.Error("no client dialled over TCP")
 	}
 }
+
+// Where nobody has UDP, the fleet has no word of a burn until a client blames a tls carrier, which takes a minute.
+func TestABurnedTLSCarrierGivesUpItsPlaceBeforeItIsBlamed(t *testing.T) {
+	t.Parallel()
+	score := must(Row{Name: "burn", network: "clean,block-udp=true", play: func(r *trial) {
+		r.warm(period{85 * second, 90 * second})
+		if n := len(r.inUse()); n != 4 {
+			t.Fatalf("the client has %d carriers", n)
+		}
+		r.begin()
+		burned := r.inUse()[0]
+		r.burn(burned)
+		r.Run(30 * second)
+		now := r.inUse()
+		if r.end(0); len(now) != 4 || slices.Contains(now, burned) {
+			t.Errorf("30 s after the burn of %v, the carriers go to %v", burned, now)
+		}
+	}}.Try(1, false, Options{}))
+	testkit.Check(t, errors.Join(score.Broken...))
+}

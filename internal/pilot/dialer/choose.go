@@ -283,11 +283,14 @@ func (s *Situation) best(w *want) (best *fleet.Relay, ready Time) {
 		if explores && h.Record.Lookup(s.Now, r.Addr) == nil && s.Expect(r.Addr, kind).Bad() {
 			cost, rested = costWorks-1, s.Now
 		}
+		demerits := h.demerits(s.Now, &r)
+		if s.pardoned(way) {
+			cost, rested, demerits = costLikely, s.Now, 0
+		}
 		if rested > s.Now && !w.urgent {
 			ready = min(ready, rested)
 			continue
 		}
-		demerits := h.demerits(s.Now, &r)
 		if way.Kind != kind {
 			if w.Victim != nil && w.Victim.Alive() && w.Victim.Unfit == "" && !w.urgent {
 				continue // no better than the carrier that it would replace

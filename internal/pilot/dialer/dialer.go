@@ -84,6 +84,8 @@ type Needs struct {
 	NoSession bool
 	// Losing says that sessions' packets are being lost. Carriers in use are pinged too seldom for the pool to know.
 	Losing bool
+	// Proxied says that a proxy ends the TCP of the carriers in use. Each then has a window of its own to add, whatever the link's queue.
+	Proxied bool
 	// Deadline is when a waiting session expires, or zero.
 	Deadline Time
 	// Reprieve is when it does instead if its exit allows for a time in which it could not answer, or zero.

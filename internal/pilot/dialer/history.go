@@ -57,7 +57,8 @@ type History struct {
 	errandInCall bool     // the last errand was
 	unmirrored   int      // fetches that have brought no file, since a carrier came up
 
-	udp udpLoss
+	udp         udpLoss
+	lastOverUDP map[ways.Place]bool // the places whose latest dial was
 
 	everUp        bool
 	dialAnswered  bool                   // a dial has been answered since a carrier last came up
@@ -94,7 +95,7 @@ type History struct {
 func NewHistory(record ways.Record, luck uint64) *History {
 	h := &History{
 		Record: record, returned: -dial.Window, wanted: pool.Never, cutOff: pool.Never, luck: luck,
-		demerit: map[ways.Place]Time{}, again: map[ways.Place]Time{},
+		demerit: map[ways.Place]Time{}, again: map[ways.Place]Time{}, lastOverUDP: map[ways.Place]bool{},
 	}
 	for kind := range h.lastOf {
 		h.lastOf[kind] = -pool.Never
@@ -182,7 +183,10 @@ func (h *History) Dialled(now Time, p *Plan, congested bool, luck uint64) {
 		return
 	}
 	next := try{Way: WayOf(&p.Dial), disguise: p.Dial.Disguise, device: p.Dial.Route.Device, at: now, patience: p.Dial.Patience}
-	if !overUDP(next.Kind) {
+	if overUDP(next.Kind) {
+		h.lastOverUDP[next.Place()] = true
+	} else {
+		delete(h.lastOverUDP, next.Place())
 		next.refuge = h.udp.dialled(&p.Dial.Relay)
 	}
 	if !p.Dial.Again { // whose silence is to be expected
@@ -489,6 +493,7 @@ func (h *History) NewNetwork() {
 	h.attempts, h.tries, h.device, h.errand = 0, nil, "", 0
 	clear(h.answered[:])
 	h.uplinks, h.udp = nil, udpLoss{}
+	clear(h.lastOverUDP)
 }
 
 // NewRelays says that the list of relays has changed, to the same effect, and which addresses it has gained.

@@ -305,6 +305,9 @@ func (s *Situation) spareKind(hopeful int) (kind carrier.Kind) {
 	if s.lacksFallback() && !s.isBlocked(carrier.TLS) {
 		return carrier.TLS
 	}
+	if s.Proxied && s.History.count < dial.Limit && hopeful < s.size() && !s.answered(carrier.QUIC) && s.udpWasTried() {
+		return carrier.TLS // UDP gets its next try once the first minute's dials have been spent on the pool
+	}
 	// A start with a second carrier and a try of that kind could leave no place for a restart.
 	tight := s.History.count == 2 && s.Pool.Budget.Worst(s.Now).Free(s.Now) <= 2 && !s.Freezes()
 	// But the user has no service yet if the lone carrier freezes, and a relay that does not is known.

@@ -19,6 +19,8 @@ const (
 	longQueue = 600 * time.Millisecond
 	// congestedWait is between dials beside a lone carrier behind a queue, which may be its own.
 	congestedWait = 30 * time.Second
+	// orderedHope is how long a silent ordered carrier keeps its place beside others that work. It is blamed only later.
+	orderedHope = 20 * time.Second
 )
 
 // A census counts the carriers that are not to be replaced.
@@ -99,10 +101,10 @@ func (s *Situation) spare() (want, bool) {
 		}
 	case s.Wait:
 		return w, false
-	case s.Pool.Congested && (n.heard >= 2 || s.Now < h.last+congestedWait && h.everCongested):
+	case s.Pool.Congested && !s.Proxied && (n.heard >= 2 || s.Now < h.last+congestedWait && h.everCongested):
 		w.notBefore = s.Now + otherRelayEvery // a new carrier would share the queue
 		return w, false
-	case s.Pool.Congested && h.everCongested:
+	case s.Pool.Congested && !s.Proxied && h.everCongested:
 		w.spread = 4 * congestedWait // or a crowd would dial in step
 	case s.Compare:
 		w.Dial.Kind, w.reserve, w.spread, w.urgent = s.Kind, 0, 0, true
@@ -158,6 +160,8 @@ func (s *Situation) spent(c *pool.Carrier) bool {
 		return true
 	case c.State == pool.Dialing:
 		return c.Answered && s.Now > c.Dialled+longDial && !c.Kind.Ordered()
+	case c.State == pool.Failed && c.Kind.Ordered() && s.Now > max(c.Changed, c.Heard, s.Pool.Budget.Uplink.Ended())+orderedHope:
+		return true
 	case c.Expected == advice.Freezes && !c.Validated && !s.History.allFreeze:
 		return true
 	case c.Kind.Ordered() && !c.Relay.Proxied() && s.trustedUnordered() && !s.isFallback(c):
