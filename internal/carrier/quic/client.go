@@ -173,6 +173,12 @@ func sendable(msgs []carrier.Message) []carrier.Message {
 	return msgs
 }
 
+func (c *conn) expectLoss() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.opening.expectLoss()
+}
+
 // requestSize returns the size to which the handshake should pad its request.
 func (c *conn) requestSize() int {
 	c.mu.Lock()

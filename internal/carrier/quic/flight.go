@@ -90,7 +90,7 @@ type flight struct {
 	to        netip.AddrPort
 	began     time.Time // when its first datagram left, or until then its first acknowledgement
 	datagrams [][]byte
-	widened   [maxFlight]mark // with which each first left
+	widened   [maxFlight][]byte // the other form of each, if that has been sent
 	nacks     int
 }
 
@@ -123,27 +123,31 @@ func (fs *flights) keep(now time.Time, datagram []byte, to netip.AddrPort) (copi
 	case resend || onlyAcknowledges(datagram) || len(f.datagrams) == maxFlight:
 		return 1
 	}
-	f.widened[len(f.datagrams)] = markOf(datagram)
 	f.datagrams = append(f.datagrams, bytes.Clone(datagram))
 	// A nack may have come before the hello was whole.
 	return 1 + min(f.nacks, 1)*repeatCopies
 }
 
-// widen returns a datagram as it should first leave, if it is the one that keep has just kept.
+// widen returns a datagram at the site's size if it is one that is kept, and always in the same bytes.
 func (fs *flights) widen(datagram, firstID []byte) []byte {
 	id, ok := sourceConnID(datagram)
 	if !ok {
 		return datagram
 	}
-	wide := widen(datagram, firstID)
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	f := fs.byID[id]
-	if f == nil || len(f.datagrams) == 0 || !bytes.Equal(f.datagrams[len(f.datagrams)-1], datagram) {
+	if f == nil {
 		return datagram
 	}
-	f.widened[len(f.datagrams)-1] = markOf(wide)
-	return wide
+	i := slices.IndexFunc(f.datagrams, func(d []byte) bool { return bytes.Equal(d, datagram) })
+	if i < 0 {
+		return datagram
+	}
+	if f.widened[i] == nil {
+		f.widened[i] = widen(f.datagrams[i], firstID)
+	}
+	return f.widened[i]
 }
 
 // missing returns the datagrams that a packet asks for, and whether it is a nack.
@@ -165,8 +169,9 @@ func (fs *flights) missing(door *login.Door, packet udpio.Packet) (datagrams [][
 	if f.nacks++; f.nacks > maxNacks {
 		return nil, true
 	}
+	came := func(d []byte) bool { return d != nil && slices.Contains(arrived, markOf(d)) }
 	for i, d := range f.datagrams {
-		if !slices.Contains(arrived, markOf(d)) && !slices.Contains(arrived, f.widened[i]) {
+		if !came(d) && !came(f.widened[i]) {
 			datagrams = append(datagrams, d)
 		}
 	}

@@ -29,6 +29,9 @@ func (h *handshake) gather(datagram []byte) {
 
 // flush sends what has been gathered. It needs h.mu.
 func (h *handshake) flush() {
+	if h.lossy {
+		h.conn.expectLoss()
+	}
 	// A later acknowledgement says all that an earlier one does.
 	var initialAck, open []byte // open has Handshake packets, which others can follow
 	flight := slices.DeleteFunc(h.gathered, func(datagram []byte) bool {

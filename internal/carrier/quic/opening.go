@@ -25,6 +25,8 @@ const (
 const (
 	// dressedPackets is how many of an end's first packets follow the page load, its stack's included.
 	dressedPackets = 6
+	// Where some of those will be lost, a client's next ones take their places.
+	sparePackets = 4
 	// The copies of a message differ in length among the first variedPackets, by at least leastDifference.
 	variedPackets, leastDifference = 14, 32
 
@@ -40,8 +42,9 @@ const (
 // An opening is one end's plan for its first packets. The zero value plans nothing.
 type opening struct {
 	parts           []part
-	overhead        int   // of a packet, beyond its message's payload and padding
-	acks            []int // the sizes of the parts
+	spare           []part // see expectLoss
+	overhead        int    // of a packet, beyond its message's payload and padding
+	acks            []int  // the sizes of the parts
 	leastBody, full int
 	varied          int // how many more packets
 	last            [2]int
@@ -52,21 +55,22 @@ func chance(percent int) bool { return rand.IntN(100) < percent }
 // drawRequests returns a client's opening. A browser sends a few requests, and acknowledges their answers before it sends more.
 func drawRequests() opening {
 	var parts []part
-	for len(parts) < dressedPackets {
-		for more := true; more; more = chance(60) {
+	for len(parts) < dressedPackets+sparePackets {
+		for more := true; more; more = chance(55) {
 			if chance(20) {
 				parts = append(parts, fullPacket, remainder)
 			} else {
 				parts = append(parts, wholeBody)
 			}
 		}
-		for more := true; more; more = chance(70) {
+		for more := true; more; more = chance(85) {
 			parts = append(parts, acknowledgement)
 		}
 	}
 	return opening{
-		parts: parts[:dressedPackets], overhead: 1 + connIDSize + numberSize + carrier.HeaderSize + seal.Overhead,
-		acks: []int{chromeAck, chromeAck + 1}, leastBody: chromeRequest, full: chromeFull, varied: variedPackets,
+		parts: parts[:dressedPackets:dressedPackets], spare: parts[dressedPackets:][:sparePackets],
+		overhead: 1 + connIDSize + numberSize + carrier.HeaderSize + seal.Overhead,
+		acks:     []int{chromeAck, chromeAck + 1}, leastBody: chromeRequest, full: chromeFull, varied: variedPackets,
 	}
 }
 
@@ -74,18 +78,18 @@ func drawRequests() opening {
 // at once. A long response often follows its headers in packets of its own.
 func drawResponses() opening {
 	var parts []part
-	for ack := chance(60); len(parts) < dressedPackets; ack = chance(20) {
-		long := chance(55)
+	for ack := chance(60); len(parts) < dressedPackets; ack = chance(30) {
+		long := chance(65)
 		if ack {
 			parts = append(parts, acknowledgement)
 			continue
 		}
-		if !long || chance(50) {
+		if !long || len(parts) < 2 && chance(60) {
 			parts = append(parts, wholeBody)
 		}
 		for more := long; more; {
 			parts = append(parts, fullPacket)
-			if more = chance(65); !more {
+			if more = chance(75); !more {
 				parts = append(parts, remainder)
 			}
 		}
@@ -95,6 +99,9 @@ func drawResponses() opening {
 		acks: []int{caddyAck}, leastBody: caddyResponse, full: carrier.MaxDatagram, varied: variedPackets,
 	}
 }
+
+// expectLoss lengthens the plan. It is not as long elsewhere, since some censors freeze a flow after about 25 packets.
+func (o *opening) expectLoss() { o.parts, o.spare = append(o.parts, o.spare...), nil }
 
 // blankSize returns the size of a datagram that plays the next part with no message.
 func (o *opening) blankSize() int {

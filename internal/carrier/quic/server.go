@@ -182,15 +182,15 @@ func (s *Server) fromStack(datagram []byte, to netip.AddrPort) {
 	if s.lobby.muted(to) {
 		return
 	}
-	copies := s.flights.keep(time.Now(), datagram, to)
-	if from := s.lobby.caller(to); from.browser && copies == 1 {
-		datagram = s.flights.widen(datagram, []byte(from.firstID))
-	}
-	s.write(datagram, to, copies)
+	s.write(datagram, to, s.flights.keep(time.Now(), datagram, to))
 }
 
-// write sends one of the QUIC stack's datagrams.
+// write sends one of the QUIC stack's datagrams. If it is of a first flight to a browser, the first copy is widened.
 func (s *Server) write(datagram []byte, to netip.AddrPort, copies int) {
+	if from := s.lobby.caller(to); from.browser && copies > 0 {
+		_ = s.sockets[0].WriteTo(s.flights.widen(datagram, []byte(from.firstID)), to)
+		copies--
+	}
 	for range copies {
 		_ = s.sockets[0].WriteTo(datagram, to)
 	}

@@ -9,7 +9,7 @@ import (
 
 // Caddy's datagrams are too long for a 1280-byte path, on which a carrier must work. So the relay's stack
 // makes shorter ones, and a browser's first flight is widened to Caddy's size as it leaves. What a narrow
-// path drops is asked for by a nack, or resent by the stack, and then goes as it was made.
+// path drops is asked for by a nack, or resent by the stack, and a copy then goes as it was made.
 
 const (
 	siteDatagram = 1280

@@ -23,6 +23,7 @@ import (
 type Wishes struct {
 	Port      uint16 // the relay's
 	RelayOnly bool
+	Domain    Domain
 }
 
 // A Node is one that is ready to be started on its server.
@@ -101,6 +102,9 @@ func (s *Server) Sign(a *authority.Authority, w Wishes, dir string) (nodes []Nod
 	if err != nil {
 		return nil, nil, err
 	}
+	if err := s.checkDomain(w, here); err != nil {
+		return nil, nil, err
+	}
 	lacks, operators := w.lacks(here), s.operators(a)
 	switch {
 	case lacks == nil:
@@ -111,6 +115,7 @@ func (s *Server) Sign(a *authority.Authority, w Wishes, dir string) (nodes []Nod
 	}
 	for _, role := range lacks {
 		spec := s.newNode(a, role, w.Port, operators)
+		w.Domain.apply(&spec)
 		if _, err := a.AddNode(spec, kit.NodeFile(dir, spec.Name)); err != nil {
 			return nil, nil, err
 		}
