@@ -54,6 +54,7 @@ accounts service, with a delegated key, which serves each account's short addres
 Running it again mends what is missing, and prints the same account's invite. Running it
 for another server adds that to the network, and clients learn of it by themselves.`,
 		Example: `  larchway setup root@203.0.113.1
+  larchway setup root@203.0.113.1 --domain www.example.org
   larchway setup ubuntu@second.example:2222 -i key.pem
   larchway setup root@198.51.100.1 --relay-only
   larchway setup root@192.0.2.1 --accounts-only --pages-url https://my.example.org/`,
@@ -71,6 +72,7 @@ for another server adds that to the network, and clients learn of it by themselv
 	f.StringVarP(&r.identity, "identity", "i", "", "the `file` of your ssh key, if ssh does not find it")
 	f.StringVar(&r.program, "program", "", "the `file` of Larchway for the server's system and processor (default: this program)")
 	f.BoolVar(&r.upgrade, "upgrade", false, "replace the program on a server that has one, and reload its nodes")
+	r.addDomainFlags(cmd)
 	r.addFlags(cmd)
 	cmd.AddCommand(setupHopCommand(cmd))
 	return cmd
@@ -93,6 +95,8 @@ func (r *setupRun) run(cmd *cobra.Command, args []string) (err error) {
 		return errors.New("--port: 0 is not a port")
 	}
 	if err := r.read(cmd); err != nil {
+		return err
+	} else if err := r.readDomain(); err != nil {
 		return err
 	}
 	target := setup.Target{Destination: args[0], Identity: r.identity, Messages: cmd.ErrOrStderr(), Password: func(again bool) ([]byte, error) { return askSudoPassword(cmd, again) }}
@@ -409,6 +413,7 @@ func (r *setupRun) report(cmd *cobra.Command, invited bool) error {
 	closed := r.server.CheckPorts(cmd.Context(), ports)
 	return inFolder(cmd, func(_ *cobra.Command, a *authority.Authority) error {
 		r.reportExitAddr(w)
+		r.offerDomain(w)
 		if len(a.InService()) == len(r.nodes) {
 			fmt.Fprintln(w, "One block of this address, or one crash of this machine, ends the service. To outlast either, run this for a second server.")
 		}

@@ -153,7 +153,7 @@ func TestOneCommandMakesANetworkAndOneMoreOutlivesItsServer(t *testing.T) {
 	w := newWorld(t)
 	machine := w.addServer(1, true)
 	link, said := w.setUp("ada@" + first)
-	for _, want := range []string{"█", "learns this relay's address", "ends the service"} {
+	for _, want := range []string{"█", "learns this relay's address", "ends the service", "--domain"} {
 		if !strings.Contains(said, want) || strings.Contains(said, "Warning") {
 			t.Errorf("it warns, or does not say %q", want)
 		}
