@@ -40,6 +40,7 @@ type caller struct {
 	heard   time.Time
 	firstID string // the connection ID that its latest hello was addressed to
 	browser bool   // that hello's datagrams were as long as a browser's
+	lossy   bool   // it has sent what looks like a nack since
 }
 
 func newLobby() *lobby {
@@ -86,8 +87,10 @@ func (l *lobby) claim(packet udpio.Packet) *peer {
 	}
 	from, _ := l.callers.Get(packet.From)
 	if from.heard = time.Now(); opens {
+		from.lossy = from.lossy && from.firstID == string(firstID)
 		from.firstID, from.browser = string(firstID), len(packet.Data) >= browserDatagram
 	}
+	from.lossy = from.lossy || mayBeNack(packet.Data)
 	l.callers.Put(packet.From, from, keptCallers)
 	if isShortHeader(packet.Data) && len(packet.Data) <= carrier.MaxDatagram {
 		kept := &udpio.Packet{From: packet.From, Data: bytes.Clone(packet.Data)}

@@ -25,7 +25,7 @@ const (
 const (
 	// dressedPackets is how many of an end's first packets follow the page load, its stack's included.
 	dressedPackets = 6
-	// Where some of those will be lost, a client's next ones take their places.
+	// Where some of those will be lost, the next ones take their places.
 	sparePackets = 4
 	// The copies of a message differ in length among the first variedPackets, by at least leastDifference.
 	variedPackets, leastDifference = 14, 32
@@ -77,8 +77,9 @@ func drawRequests() opening {
 // drawResponses returns a relay's opening. A server acknowledges the requests that it cannot answer
 // at once. A long response often follows its headers in packets of its own.
 func drawResponses() opening {
+	const own = dressedPackets - relayStackPackets
 	var parts []part
-	for ack := chance(60); len(parts) < dressedPackets; ack = chance(30) {
+	for ack := chance(60); len(parts) < own+sparePackets; ack = chance(30) {
 		long := chance(65)
 		if ack {
 			parts = append(parts, acknowledgement)
@@ -95,8 +96,9 @@ func drawResponses() opening {
 		}
 	}
 	return opening{
-		parts: parts[:dressedPackets-relayStackPackets], overhead: 1 + numberSize + carrier.HeaderSize + seal.Overhead,
-		acks: []int{caddyAck}, leastBody: caddyResponse, full: carrier.MaxDatagram, varied: variedPackets,
+		parts: parts[:own:own], spare: parts[own:][:sparePackets],
+		overhead: 1 + numberSize + carrier.HeaderSize + seal.Overhead,
+		acks:     []int{caddyAck}, leastBody: caddyResponse, full: carrier.MaxDatagram, varied: variedPackets,
 	}
 }
 

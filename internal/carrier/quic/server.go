@@ -99,8 +99,10 @@ func (s *Server) TakeOver(r *http.Request) bool {
 	}
 	now, addr := time.Now(), addrPort(qc.RemoteAddr())
 	p := newPeer(id, key, s.padding, addr, now)
-	if s.padding > 0 && s.lobby.caller(addr).browser {
-		p.opening = drawResponses()
+	if from := s.lobby.caller(addr); s.padding > 0 && from.browser {
+		if p.opening = drawResponses(); from.lossy {
+			p.opening.expectLoss()
+		}
 		p.dressing.Store(true)
 	}
 	if p.accepted = now; !s.register(p) {
@@ -187,7 +189,7 @@ func (s *Server) fromStack(datagram []byte, to netip.AddrPort) {
 
 // write sends one of the QUIC stack's datagrams. If it is of a first flight to a browser, the first copy is widened.
 func (s *Server) write(datagram []byte, to netip.AddrPort, copies int) {
-	if from := s.lobby.caller(to); from.browser && copies > 0 {
+	if from := s.lobby.caller(to); from.browser && s.padding > 0 && copies > 0 {
 		_ = s.sockets[0].WriteTo(s.flights.widen(datagram, []byte(from.firstID)), to)
 		copies--
 	}
