@@ -38,6 +38,6 @@ The flags after --state override the settings in the file.`,
 		usertcp.HelpSelf()
 		heap := hugepage.Reserve(relayHeap)
 		crowded := sync.OnceFunc(func() { heap.Use(true) })
-		return relay.Serve(ctx, relay.Config{Node: node, StateDir: c.StateDir, Log: c.Log, Process: p, Crowded: crowded})
+		return relay.Serve(ctx, relay.Config{Node: node, StateDir: c.StateDir, Log: c.Log, Process: p, Crowded: crowded, OwnsProcess: true})
 	}))
 }

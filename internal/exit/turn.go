@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// tick is how long a busy exit gathers work before it does it. A fetch waits
-	// for about five. Twice this saves 4 to 9% of the CPU, and adds 2 ms to a fetch.
+	// tick is how long an exit that serves a crowd gathers work before it does it. The loop
+	// lengthens it with the load. A fetch waits for about five.
 	tick = 500 * time.Microsecond
 	// A session's turn serves at most socketsInRound sockets in each of its rounds.
 	// With more to do it goes to the back of the queue.

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"larchway.example/larchway/internal/sys/poll"
 )
 
 // While Go has a thread to spare, each hand-over between goroutines wakes it, only for it to
@@ -31,9 +33,9 @@ func fitThreads(most int) {
 	}
 	runtime.GOMAXPROCS(1)
 	go func() {
-		g := governor{since: time.Now(), used: cpuTime()}
+		g := governor{since: time.Now(), used: poll.CPUTime()}
 		for range spent {
-			if g.isBusy(time.Now(), cpuTime()) {
+			if g.isBusy(time.Now(), poll.CPUTime()) {
 				runtime.GOMAXPROCS(most)
 			} else {
 				runtime.GOMAXPROCS(1)
@@ -58,10 +60,4 @@ func (g *governor) isBusy(now time.Time, used time.Duration) bool {
 	}
 	*g = governor{(used - g.used).Seconds() > limit*elapsed.Seconds(), now, used}
 	return g.busy
-}
-
-func cpuTime() time.Duration {
-	var used unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &used) // every kernel has this clock
-	return time.Duration(used.Nano())
 }

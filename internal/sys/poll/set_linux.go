@@ -29,6 +29,7 @@ type Set struct {
 	wait      wait // the one in progress
 	listening bool // the gate may be woken by the first instance
 	kicked    atomic.Bool
+	yielder   *yielder
 
 	mu      sync.Mutex
 	watches []*Watch // by descriptor
@@ -42,12 +43,16 @@ type wait struct {
 
 // NewSet returns an empty set.
 func NewSet() (*Set, error) {
-	s := new(Set)
+	y, err := newYielder()
+	if err != nil {
+		return nil, err
+	}
+	s := &Set{yielder: y}
 	var errs [3]error
 	s.epoll, errs[0] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	s.timer, errs[1] = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC)
 	s.gateFD, errs[2] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	err := errors.Join(errors.Join(errs[:]...), unix.SetNonblock(s.gateFD, true),
+	err = errors.Join(errors.Join(errs[:]...), unix.SetNonblock(s.gateFD, true),
 		control(s.gateFD, unix.EPOLL_CTL_ADD, s.timer, unix.EPOLLIN|unix.EPOLLET),
 		control(s.gateFD, unix.EPOLL_CTL_ADD, s.epoll, unix.EPOLLONESHOT))
 	if s.gate = os.NewFile(uintptr(s.gateFD), "epoll"); err == nil {
@@ -78,6 +83,7 @@ func (s *Set) Close() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.gate.Close()
+	s.yielder.event.Close()
 	unix.Close(s.timer)
 	unix.Close(s.epoll)
 	s.epoll = -1

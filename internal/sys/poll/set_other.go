@@ -27,6 +27,14 @@ func (s *Set) Wait(d time.Duration, _ bool) {
 // Nap sleeps for d.
 func Nap(d time.Duration) { time.Sleep(d) }
 
+// Yield does nothing on this system, where a nap lets other goroutines run.
+func (*Set) Yield() {}
+
+// CPUTime is not known on this system, and so counts a whole core.
+func CPUTime() time.Duration { return time.Since(origin) }
+
+var origin = time.Now()
+
 // Kick ends the Wait that is in progress, or else the next.
 func (s *Set) Kick() {
 	select {
