@@ -49,10 +49,11 @@ type DialConfig struct {
 
 // A Dialer is a relay's end of all its trunks. It is safe for concurrent use.
 type Dialer struct {
-	cfg    DialConfig
-	counts counters
-	done   chan struct{}
-	wg     sync.WaitGroup
+	cfg      DialConfig
+	counts   counters
+	done     chan struct{}
+	wg       sync.WaitGroup
+	gathered gatherer
 
 	// links is read for every packet, so it is replaced (under mu) and never
 	// modified.
@@ -78,6 +79,7 @@ func NewDialer(cfg DialConfig) (*Dialer, error) {
 		sockets: map[netip.Addr]*udpio.Conn{},
 		indexes: map[uint32]*link{},
 	}
+	d.gathered.task.Run = d.gathered.run
 	d.links.Store(&map[uint16]*link{})
 	if _, err := d.socketLocked(cfg.Source); err != nil {
 		return nil, err
@@ -159,7 +161,13 @@ func (d *Dialer) Up(exit uint16) bool {
 // It calls down for those whose trunk is not up. They are still sent while
 // there are keys, so that a false alarm loses nothing.
 func (d *Dialer) Forward(batch []carrier.Envelope, down func(*carrier.Envelope)) {
-	links, out := *d.links.Load(), newOutbox(d.cfg.Loop)
+	if len(batch) > 0 {
+		d.withOutbox(batch[0].Carrier.Kind(), func(out *outbox) { d.forward(out, batch, down) })
+	}
+}
+
+func (d *Dialer) forward(out *outbox, batch []carrier.Envelope, down func(*carrier.Envelope)) {
+	links := *d.links.Load()
 	var l *link // the latest used, which is usually the next too
 	for i := range batch {
 		e := &batch[i]
@@ -180,11 +188,11 @@ func (d *Dialer) Forward(batch []carrier.Envelope, down func(*carrier.Envelope))
 			down(e)
 		}
 	}
-	out.send()
 }
 
 // Closed tells an exit, once, that a carrier has ended.
 func (d *Dialer) Closed(exit uint16, id carrier.ID) {
+	d.gathered.send() // its last packets go first
 	if c := (*d.links.Load())[exit].channel(); c != nil {
 		c.signal(kindClosed, uint32(id))
 	}
@@ -205,6 +213,7 @@ func (d *Dialer) Stats() Stats {
 
 // Close cuts every trunk, and returns after the last callback.
 func (d *Dialer) Close() error {
+	d.gathered.send()
 	d.mu.Lock()
 	if !d.closed {
 		d.closed = true

@@ -93,6 +93,7 @@ func (l *Listener) Inherit(channels []Channel) {
 // Yield gives up every channel. The sockets must no longer be read, and SetExits
 // must not be called again.
 func (d *Dialer) Yield() (channels []Channel) {
+	d.gathered.send()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, l := range *d.links.Swap(&map[uint16]*link{}) {

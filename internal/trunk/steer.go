@@ -31,6 +31,6 @@ func careOf(k kind) (care steer.Care, ok bool) {
 // Report sends a Report message to the exit that it names.
 func (d *Dialer) Report(e carrier.Envelope) {
 	if c := (*d.links.Load())[e.Exit].channel(); c != nil && len(e.Payload) <= MaxPacket {
-		c.signal(kindReport, uint32(e.Carrier), e.Payload...)
+		d.withOutbox(carrier.TLS, func(out *outbox) { out.add(c, record{kindReport, uint32(e.Carrier), e.Payload}) })
 	}
 }
