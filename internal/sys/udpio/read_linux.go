@@ -172,7 +172,7 @@ func (c *Conn) serve(handle func([]Packet)) error {
 		}
 		// A reader that is behind never blocks, so it makes way for whoever has
 		// to act on what it has read.
-		if r.more && r.queue.reads%readsInTurn == 0 {
+		if r.more && !c.greedy && r.queue.reads%readsInTurn == 0 {
 			runtime.Gosched()
 		}
 	}

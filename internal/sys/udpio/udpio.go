@@ -50,6 +50,7 @@ type Conn struct {
 	udp     *net.UDPConn
 	local   netip.AddrPort
 	server  bool
+	greedy  bool
 	dropped atomic.Uint64
 	sys     sysConn
 }
@@ -124,6 +125,10 @@ func Join(l *loop.Loop, conns ...*Conn) (err error) {
 
 // LocalAddr returns the address that the socket is bound to.
 func (c *Conn) LocalAddr() netip.AddrPort { return c.local }
+
+// ReadFirst has Serve go on reading while datagrams wait, and not make way for other goroutines.
+// It is for a socket that stands for the network in a process full of clients, and must precede Serve.
+func (c *Conn) ReadFirst() { c.greedy = true }
 
 // Serve passes each batch of arriving datagrams to handle, which may modify
 // them but must not keep them. It returns nil once the socket is closed.

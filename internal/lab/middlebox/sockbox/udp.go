@@ -51,8 +51,13 @@ type port struct {
 
 func openUDP(conn *net.UDPConn) (*udpio.Conn, error) {
 	wrapped, err := udpio.Wrap(conn)
+	if err != nil {
+		return nil, err
+	}
 	_ = conn.SetReadBuffer(socketBuffer) // the system may allow less
-	return wrapped, err
+	// It carries the packets of many clients, and would otherwise get no more of a busy process than one of them.
+	wrapped.ReadFirst()
+	return wrapped, nil
 }
 
 func (p *Proxy) serveUDP(conn *net.UDPConn, r Route) (err error) {
