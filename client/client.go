@@ -178,7 +178,8 @@ func NewContext(ctx context.Context, config Config) (*Client, error) {
 	now, _ := c.clock.Read()
 	c.pilot = pilot.New(now, start)
 	c.driver = driver.New(c.pilot, host{c})
-	c.timer = time.AfterFunc(time.Hour, c.onTimer)
+	c.timer = time.NewTimer(time.Hour)
+	c.busy.Go(c.keepTime)
 	c.unlock(now)
 	return c, nil
 }

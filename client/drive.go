@@ -1,6 +1,7 @@
 package client
 
 import (
+	"runtime"
 	"sync"
 	"time"
 
@@ -28,10 +29,24 @@ func (c *Client) unlock(now pilot.Time) {
 	c.mu.Unlock()
 }
 
-func (c *Client) onTimer() {
-	now := c.lock()
-	defer c.unlock(now)
-	c.driver.Timeout(now)
+// A timer that is later than lateTimer shows that the process is short of CPU.
+const lateTimer = 3 * time.Millisecond
+
+// keepTime is one goroutine for all timeouts, since a new one would have to grow its stack for each.
+func (c *Client) keepTime() {
+	for {
+		select {
+		case <-c.done:
+			return
+		case due := <-c.timer.C:
+			if time.Since(due) > lateTimer {
+				runtime.Gosched() // Go would run timers first, and the answers that they wait for may be unread
+			}
+			now := c.lock()
+			c.driver.Timeout(now)
+			c.unlock(now)
+		}
+	}
 }
 
 func (c *Client) dispatchLocked(e session.Event) {
