@@ -32,8 +32,8 @@ const DefaultMaxCarriers = 100_000
 
 const httpPort, httpsPort = 80, 443
 
-// maxReaders bounds the UDP sockets, each of which has a goroutine and buffers.
-const maxReaders = 8
+// readers is the number of UDP sockets, each of which has a goroutine and buffers. A relay's loop changes GOMAXPROCS later on.
+var readers = min(runtime.GOMAXPROCS(0), 8)
 
 // Config describes a relay's public side.
 type Config struct {
@@ -195,7 +195,7 @@ func bind(set *sockets.Set, addr netip.AddrPort, udpHost netip.Addr, withUDP boo
 			return tcp, nil, nil
 		}
 		port := tcp.Addr().(*net.TCPAddr).AddrPort().Port()
-		udp, err := set.ListenUDP(netip.AddrPortFrom(udpHost, port).String(), min(runtime.GOMAXPROCS(0), maxReaders))
+		udp, err := set.ListenUDP(netip.AddrPortFrom(udpHost, port).String(), readers)
 		if err == nil {
 			udpio.AnswerAsDialled(udp)
 			return tcp, udp, nil
