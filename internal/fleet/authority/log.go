@@ -42,7 +42,9 @@ func (a *Registrar) transact(run func(func(*logdb.Tx) error) error, f func(*logd
 	if a.batch == nil {
 		hadSigned := a.hasSigned
 		err := run(f)
-		a.hasSigned = hadSigned || a.hasSigned && err == nil
+		if err != nil && a.hasSigned != hadSigned { // a reader must set nothing, since the service has many at once
+			a.hasSigned = hadSigned
+		}
 		return err
 	}
 	if err := f(a.batch); a.batch.Err() == nil {
