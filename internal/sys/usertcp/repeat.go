@@ -41,6 +41,9 @@ func (s *sender) repeatGap() time.Duration {
 
 // repeatsOf returns how many times f, which is leaving now, should be repeated.
 func (s *sender) repeatsOf(f *flight) int {
+	if f.resent && s.floods() {
+		return max(s.buyRepeats(f), s.unsacked.repeats)
+	}
 	if s.steered {
 		return max(s.orderedRepeats(f), s.unsacked.repeats)
 	}
@@ -48,6 +51,14 @@ func (s *sender) repeatsOf(f *flight) int {
 		return max(s.laterRepeats, s.unsacked.repeats)
 	}
 	return max(s.firstRepeats, s.unsacked.repeats)
+}
+
+// buyRepeats pays for as many of a resend's repeats as leave credit for other resends.
+func (s *sender) buyRepeats(f *flight) int {
+	size, spare := int(f.end-f.start), max(s.credit-s.info.Bytes/4-2*s.mss, 0)
+	n := min(s.orderedRepeats(f), spare/size)
+	s.credit -= n * size
+	return n
 }
 
 // planRepeats has f, which is leaving now, sent n more times unless it is acknowledged.
@@ -89,6 +100,10 @@ func (s *sender) repeatFrom(now time.Duration, first *flight) run {
 		x.end, f.covered = f.end, true
 		s.planRepeats(now, f, f.repeats-1)
 	}
-	s.repeatPacer.Spend(now, int(x.end-x.start)+headers, s.pace())
+	pace := s.rate
+	if s.steered {
+		pace = s.perRound(2 * max(s.most, burst*s.mss))
+	}
+	s.repeatPacer.Spend(now, int(x.end-x.start)+headers, pace)
 	return x
 }

@@ -7,13 +7,22 @@ import (
 
 // earn notes that n bytes have arrived.
 func (s *sender) earn(now time.Duration, n int) {
-	s.credit = min(s.credit+int(resendShare*float64(n)), s.info.Bytes+burst*s.mss)
+	share := resendShare
+	if s.floods() {
+		share = floodShare
+	}
+	s.credit = min(s.credit+int(share*float64(n)), s.info.Bytes+burst*s.mss)
 	if now-s.roundAt > s.smoothed {
+		s.lately = max(s.round, s.lately*3/4)
 		s.roundAt, s.round = now, 0
 	}
 	s.round += n
 	s.most, s.reserve = max(s.most, s.round), max(s.reserve, s.round)
 }
+
+// floods reports that a steered connection loses more than links do by themselves. It has most likely
+// overrun a policer, and its exit cannot hold the resends back.
+func (s *sender) floods() bool { return s.steered && s.fates.loss > floodLoss }
 
 // affords reports whether so many bytes may be resent. With no credit, some may after each timeout.
 func (s *sender) affords(now time.Duration, n int) bool {

@@ -17,6 +17,8 @@ const (
 	// Each byte that arrives pays for resending so many. Without that, a link that is
 	// slower than the rate would fill with resends.
 	resendShare = 2.5
+	// Above floodLoss it pays for only floodShare, repeats included.
+	floodLoss, floodShare = 0.45, 1.25
 	// headers is about what IP and TCP add to a segment.
 	headers = 52
 	// maxProbeGap is the longest that a silent peer goes unasked.
@@ -98,6 +100,7 @@ type sender struct {
 	// most has arrived in one round trip, and reserve is what is left of that. It restarts
 	// resending after a fade has taken all that the credit paid for.
 	most, reserve, round int
+	lately               int // the same as most, but it fades
 	roundAt              time.Duration
 	anyOrder             bool // the peer reads out of order, so a hole holds nothing else up
 	rate                 float64
@@ -260,7 +263,12 @@ func (s *sender) pace() float64 {
 	if !s.steered {
 		return s.rate
 	}
-	return float64(max(2*s.most, 2*burst*s.mss)) / max(s.smoothed, time.Millisecond).Seconds()
+	return s.perRound(max(3*max(s.lately, s.round)/2, burst*s.mss))
+}
+
+// perRound returns the rate at which so many bytes take a round trip.
+func (s *sender) perRound(bytes int) float64 {
+	return float64(bytes) / max(s.smoothed, time.Millisecond).Seconds()
 }
 
 // due reports whether t has come, and otherwise sees to a wake-up.
