@@ -22,6 +22,10 @@ const (
 	drainRounds, peerShare = 4, 0.125
 	// Where trains get through whole, more noise than sharedNoise comes of others' packets between ours.
 	sharedNoise = time.Millisecond
+	// Beside a known rival, the sender yields only down to yieldedShare of a fair rate.
+	yieldedShare = 0.85
+	// Beyond slowRound, patientRounds would take seconds.
+	slowRound = 250 * time.Millisecond
 	// HopelessLoss is the loss above which no stock TCP keeps a queue.
 	HopelessLoss = 0.15
 )
@@ -111,6 +115,10 @@ func (c *Controller) foreign(now time.Duration, r reading) bool {
 		return false // such a link's full queue lets no train through, and drops more than a neighbour's would
 	case now < c.competition.peersTo && c.canOutwait(fair):
 		return false
+	case now < c.competition.rivalsTo && now < c.link.at+2*c.rtt+trainEvery && rounds > 0 && k.rate < yieldedShare*fair && k.stretch < 0.3:
+		return true // the TCP that we competed with has only paused
+	case c.round > slowRound && c.link.even() && timed && rounds >= promptRounds && r.queue > suspectQueue && k.expected() < fair/2 && k.stretch < 0.3:
+		return true // most of such a round trip may be a queue that was there before us
 	case c.young() && long && !c.startsExplain(fair) && timed && k.expected() < fair && k.stretch < 0.3:
 		return true // it was there before us
 	case r.queue > c.Tolerance() && c.overflowed(3) && timed && k.expected() < fair && k.stretch < 0.3:
