@@ -23,6 +23,8 @@ const (
 	cleanExtra, extraPerLoss = 0.1, 6
 	// framing is the most that a join and a carrier add to a packet inside TCP.
 	framing = 50
+	// segmentHeaders is what IP and TCP add to that.
+	segmentHeaders = 52
 )
 
 // A feed is what an exit knows of a path from its relay's reports.
@@ -45,6 +47,7 @@ type feed struct {
 
 	delay  rate.Delay // of the link, with no wait for holes
 	extra  int        // bytes that its relay may yet charge
+	away   int        // bytes that it may yet say have arrived
 	streak int        // first copies lost in a row
 	slowTo Time       // it has lately fallen behind the other paths
 }
@@ -83,6 +86,7 @@ func (p *path) unwrap(low uint32) uint64 { return p.next - 1 - uint64(uint32(p.n
 // remember adds the path's next packet, which has so many bytes.
 func (f *feed) remember(e fedPacket, size int) {
 	f.total += uint64(size)
+	f.away += size + segmentHeaders
 	e.total = f.total
 	f.allow(int(min(cleanExtra+extraPerLoss*f.testimony.loss.Value, extraShare) * float64(size)))
 	if f.sent.Len() == maxFed {
@@ -175,7 +179,7 @@ func (s *Session) steerBy(p *path, r *steer.Report, sampled *fedPacket) {
 	t := &f.testimony
 	f.extra = min(f.extra, firstExtra+extraShare*p.inflight) // what has been receipted is not sent again
 	if extra := min(grown(r.Counts.Extra, f.counts.Extra), f.extra); extra > 0 {
-		f.extra -= extra
+		f.extra, f.away = f.extra-extra, f.away+extra
 		t.charged += float64(extra)
 		if s.demoted(p) {
 			extra /= demotedDiscount
@@ -188,7 +192,9 @@ func (s *Session) steerBy(p *path, r *steer.Report, sampled *fedPacket) {
 		through = e.Stamp
 		u.throughAt = max(u.throughAt, e.At)
 	}
-	u.control.Arrived(s.now, through, grown(r.Counts.Delivered, f.counts.Delivered)+int(copies))
+	arrived := min(grown(r.Counts.Delivered, f.counts.Delivered)+int(copies), f.away)
+	f.away = min(f.away-arrived, firstExtra+extraShare*p.inflight)
+	u.control.Arrived(s.now, through, arrived)
 
 	slow := s.now < f.slowTo // a path's own trouble says nothing about the link that all share
 	for _, first := range r.Firsts {

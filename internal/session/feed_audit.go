@@ -112,7 +112,8 @@ func (s *Session) timeFullWindow(p *path) {
 	t := &p.feed.testimony
 	passed := s.now - t.fullAt
 	t.fullAt = s.now
-	if p.feed.windowOpen() || p.inflight >= roomyWindow {
+	unknown := p.feed.edge == 0 // as on a carrier that has been idle since its first report
+	if unknown || p.feed.windowOpen() || p.inflight >= roomyWindow {
 		t.full = max(t.full-passed, 0)
 		return
 	}

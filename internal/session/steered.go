@@ -17,6 +17,8 @@ import (
 const (
 	// maxSteered bounds what waits behind holes at the client.
 	maxSteered = 4 << 20
+	// A path takes bulk while it holds cloggedBytes, and what is delivered in cloggedSpan or in cloggedRounds round trips.
+	cloggedBytes, cloggedSpan, cloggedRounds = 64 << 10, 1500 * time.Millisecond, 8
 	// A segment is repeated until it makes a hole this rarely. A short flight waits for about ten.
 	holeRisk = 0.001
 	// A repeat costs as much as its packet, and counts repeatCost times against repair's share of the link.
@@ -53,12 +55,28 @@ func (s *Session) paceSteered(p *path, next payload, protect bool) choice {
 	c := choice{protect: protect}
 	switch {
 	case next.haste != rate.Urgent && next.work == workStream:
-		s.route.alone[0] = p
-		c.path, c.bulk = s.pickBulk(s.route.alone[:], next.haste), true
+		s.route.alone[0], c.bulk = p, true
+		if !s.clogged(p) {
+			c.path = s.pickBulk(s.route.alone[:], next.haste)
+		}
 	case s.admits(next.haste):
 		c.path = p
 	}
 	return c
+}
+
+// clogged reports that p holds more than the link has lately delivered. The controller's
+// window ends at the newest packet that has arrived, and so misses what a flood has left to be resent.
+func (s *Session) clogged(p *path) bool {
+	if p.inflight < cloggedBytes {
+		return false
+	}
+	delivered := 0
+	for _, o := range s.paths {
+		delivered += o.pipe.delivered.Within(s.now, cloggedSpan)
+	}
+	spans := max(cloggedRounds*p.feed.delay.Least().Seconds()/cloggedSpan.Seconds(), 1)
+	return p.inflight > cloggedBytes+int(spans*float64(delivered))
 }
 
 // steeredReady reports whether the pacer lets a packet onto p, which may go so far ahead of its time.
@@ -202,16 +220,34 @@ func (s *Session) markSlow(p *path) {
 
 // behindAt returns when a steered path will have fallen behind the others, unless its relay hears of more.
 func (s *Session) behindAt(p *path) Time {
-	oldest, through := p.fed(p.feed.through), s.uplink(p.uplink).throughAt
+	oldest, through := p.fed(p.feed.through), s.throughBeside(p)
 	if oldest == nil || through < oldest.At+behindBy {
 		return Never
 	}
 	// The acknowledgement of a lone segment is delayed or lost, and then that of its resend may be.
 	// Behind a queue, the relay waits that much longer before it resends.
-	trip := max(p.feed.delay.Least(), p.feed.delay.Smoothed, s.now-through)
+	trip := p.feed.delay.Smoothed
+	for _, o := range s.paths {
+		if o.steered() && o.uplink == p.uplink && o.inflight > 0 {
+			trip = min(trip, o.feed.delay.Smoothed) // a throttle's queue is the path's own
+		}
+	}
+	trip = max(trip, p.feed.delay.Least(), s.now-through)
 	patience := trip + behindBy + time.Duration(8*s.control.Loss().Share()*float64(trip))
 	if through < oldest.At+patience {
 		return Never // the whole link may have stopped since
 	}
-	return oldest.At + patience
+	// A packet that has just left gets its round trip, or it could be sent over and over.
+	return max(oldest.At+patience, s.now-s.held(p)+p.feed.delay.Least())
+}
+
+// throughBeside returns when the latest packet left that has arrived on another of the uplink's paths.
+// That takes a receipt as well as a report, or one relay could have all the others avoided.
+func (s *Session) throughBeside(p *path) (through Time) {
+	for _, o := range s.paths {
+		if o != p && o.uplink == p.uplink {
+			through = max(through, o.receiptedAt-o.lastTrip)
+		}
+	}
+	return min(through, s.uplink(p.uplink).throughAt)
 }

@@ -58,3 +58,22 @@ func TestAPhonesDownloadTakesSeveralFlowsIfEachIsPoliced(t *testing.T) {
 		t.Errorf("fetches took %v and pages %v, beside %.1f Mbit/s", fetch, page, r.Transfer)
 	}
 }
+
+// Its first carrier opens behind the queue, which then passes for most of the route.
+func TestAPhoneCompetesWithADownloadThatWasThereFirst(t *testing.T) {
+	t.Parallel()
+	var runs []model.Result
+	for seed := range uint64(3) {
+		w := testkit.Must(model.New("tcp-only,loss=0,queue=500ms,neighbours=cubic,shared=2", 1+seed))
+		w.Connect(1)
+		w.Run(2 * time.Second)
+		p := w.Connect(3)
+		w.Run(6 * time.Second)
+		download := p.Transfer(false)
+		w.Run(20 * time.Second)
+		runs = append(runs, model.Result{Transfer: float64(download.Read) * 8 / 20e6})
+	}
+	if rate := model.Pool(runs).Transfer; rate < 4 {
+		t.Errorf("the download had %.1f Mbit/s", rate)
+	}
+}

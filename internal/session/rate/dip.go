@@ -45,6 +45,14 @@ func (c *Controller) dip(now time.Duration, passing float64) {
 	c.setLimit(now, depth*min(max(passing, least*rate), rate), dipping)
 }
 
+// dipAtOnce dips with no sample of the present rate. What has lately arrived stands in for one.
+func (c *Controller) dipAtOnce(now time.Duration, s Stamp) {
+	p := &c.policer
+	p.high = sample{loss: Mean{p.usual(), samplePackets}, pace: Mean{1 / max(c.capacity.carried, minRate), 1}, first: s}
+	p.before, p.deeper, p.background = c.capacity.rate, false, Mean{p.proven, firstPackets}
+	c.dip(now, p.high.delivered()/(1-p.proven))
+}
+
 // endDip restores the rate, dips again, or settles under the limit that it found.
 func (c *Controller) endDip(now time.Duration) {
 	p := &c.policer
@@ -73,11 +81,15 @@ func (c *Controller) endDip(now time.Duration) {
 		return
 	default:
 		again := now < p.foundTo+longBelief && passing > p.found/sameLimit && passing < p.found*sameLimit
+		first := p.resends && !c.Policed(now)
 		c.capacity.settled = true
 		p.found, p.foundTo = passing, now+min(max(80*c.round, 4*time.Second), 10*time.Second)
-		if p.deeper || passing < 2*slowRate {
+		switch {
+		case first:
+			p.foundTo = now + 4*c.round // bulk now takes more flows, which may each have such a limit
+		case p.deeper || passing < 2*slowRate:
 			p.foundTo = max(p.foundTo, now+longBelief)
-		} else if !again && p.above(p.high.loss, low.loss) < sureEvidence || c.queues() {
+		case !again && p.above(p.high.loss, low.loss) < sureEvidence || c.queues():
 			p.foundTo = now + 8*c.round // a real limit is soon met again, and by more
 		}
 		c.setLimit(now, min(resumeShare*passing, p.before), listening)

@@ -21,7 +21,8 @@ const (
 	// The first packets of a session are taken to show the background.
 	firstPackets, youngPackets = 30, 200
 	// A background that has crept so far above the proven one may be a policer's doing, and is tested by a dip.
-	mostCreep = 0.1
+	// Above floodedBackground that does not wait for a sample, since resends leave room for few new packets.
+	mostCreep, floodedBackground = 0.1, 0.47
 	// A link counts as policed until so long after a limit was last believed.
 	policedMemory = 2 * time.Minute
 )
@@ -158,8 +159,11 @@ func (c *Controller) Resolved(now time.Duration, s Stamp, streak int) {
 	case s.Small && s.Paced && c.rate < referenceRate/4 && !c.queues():
 		// It slips through where a limit in bytes drops the rest.
 	case !c.competition.on && c.last.delay > LongQueue/2:
-		// A policer keeps no queue, so these were lost to an overflow.
-		p.limit = 0
+		// A policer keeps no queue, so these were lost to an overflow. But a radio link can have
+		// both, and where relays resend, the flood that would follow its fade costs seconds.
+		if !p.resends {
+			p.limit = 0
+		}
 		p.enter(listening)
 	case c.competition.on:
 		if c.last.delay < c.standing.highest*2/3 {
@@ -167,6 +171,8 @@ func (c *Controller) Resolved(now time.Duration, s Stamp, streak int) {
 		}
 		p.limit = 0
 		p.enter(listening)
+	case p.phase != dipping && p.background.Weight >= firstPackets && p.usual() > floodedBackground && p.crept():
+		c.dipAtOnce(now, s)
 	case p.background.Weight < firstPackets, p.background.Weight < youngPackets && p.phase == listening && !s.Paced:
 		// Later it takes only stretches that raised no alarm, which would drag a young estimate low.
 		if p.background.Count(lost, youngPackets); !s.Paced {
