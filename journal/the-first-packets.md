@@ -21,7 +21,7 @@ One of them is learned anew from each capture: two ranges on the sizes of the fi
 
 The first column is against Caddy 2.6.2, and the second against 2.11.2. Every capture with no loss passed once all the cures were in. **At 30% loss about half do not.**
 Of the last three, one passed. In one, a learned rule flagged 7 of 20 quic carriers and 2 of 69 others. In the other, one carrier in a group of four had lost every wide datagram.
-With groups so small, chance decides some runs, but the learned rules under loss keep finding the same thing: messages of 40 to 560 bytes move up into the places of lost ones.
+With groups so small, chance decides some runs, but the learned rules under loss keep finding our messages of 40 to 750 bytes, which move up into the places of lost packets.
 
 **The baseline must be a current Caddy.** Release 2.6.2 begins with datagrams of 24, 24 and 289 bytes, and 2.11 with 31 and 292, as a relay's stack does. No opening can match both, and a learned rule tells
 the two releases apart. Faking the old one under a post-quantum handshake, which it lacks, would show what no server does.
