@@ -200,11 +200,7 @@ func (s *Session) lossAt(p *path) Time {
 	if p.judged == p.sent.Len() {
 		return Never
 	}
-	e := p.sent.At(p.judged)
-	if s.turns.proxied && p.SelfPaced && !e.missing {
-		return s.proxiedLossAt(p, e)
-	}
-	return p.sender.lossAt(s, p, e)
+	return p.sender.lossAt(s, p, p.sent.At(p.judged))
 }
 
 func (s *Session) settleAll() {

@@ -55,7 +55,7 @@ func (pipeSender) measured(s *Session, p *path, e *sentPacket, m sample) {
 	if p.feed != nil {
 		s.compareReach(p, e, m.rtt)
 	}
-	if p.proxied() {
+	if p.proxied() || s.turns.proxied {
 		s.measureProxied(p, e, m.rtt)
 	}
 	l, rtt, step := &p.pipe, m.rtt, m.step
@@ -136,6 +136,8 @@ func (ps pipeSender) lossAt(s *Session, p *path, e *sentPacket) Time {
 		return e.At + min(ps.overtakenFor(p), maxPipeAge)
 	case e.missing:
 		return e.At // its carrier's queue dropped it
+	case s.turns.proxied:
+		return s.proxiedLossAt(p, e)
 	}
 	patience := max(p.timeout(), time.Second, p.pipe.least+2*p.pipe.stall)
 	at := min(max(e.At, p.pipe.movedAt)+patience, e.At+max(maxPipeAge, 5*patience/3))

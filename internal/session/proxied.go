@@ -132,7 +132,9 @@ func (s *Session) measureProxied(p *path, e *sentPacket, rtt time.Duration) {
 	if ahead <= max(lightBytes, p.carriesBare()/lightPart) || rtt < t.trip.Value() {
 		t.trip.Add(s.now, rtt, s.rounds(tripRounds))
 	}
-	if s.ownQueue() > longQueue && !slices.ContainsFunc(s.paths, (*path).carriesBulk) {
+	// The queue may be on the way back, where the peer's long flights make it.
+	outbound := min(p.pipe.queue.Value(), cmp.Or(s.linkQueue(p), Never))
+	if s.ownQueue() > longQueue && float64(outbound) > longQueue*float64(t.bare) && !slices.ContainsFunc(s.paths, (*path).carriesBulk) {
 		t.filledTo = s.now + filledFor
 	}
 	s.measureCarried(p, ahead+int(e.size), took)

@@ -13,6 +13,8 @@ const (
 	overloadAfter, overloadFor = 1500 * time.Millisecond, time.Second
 	// A stream's next flight is then late too, if it comes within lateMemory. Its user has waited already.
 	lateMemory = 3 * time.Second
+	// A client is overloaded for as long, if a request finds that every path has held a packet for requestWait.
+	requestWait = 1200 * time.Millisecond
 	// A stream that waits has trickleSize bytes sent after each trickleAfter, which keeps the promise of progress.
 	// A round of reinjections has room for a trickleShare-th of all streams.
 	trickleAfter, trickleSize, trickleShare = 1200 * time.Millisecond, 4, 5
@@ -24,8 +26,15 @@ type lateLine struct {
 	overloadedTo Time
 }
 
-// overloaded reports that more short flights come than the proxied paths can take.
+// overloaded reports that more short flights come than the proxied paths can take. Datagrams then yield to them.
 func (s *Session) overloaded() bool { return s.now < s.pipes.proxy.late.overloadedTo }
+
+// reviewRequests is called while a short flight or a signal waits to be sent.
+func (s *Session) reviewRequests(paths []*path) {
+	if s.config.Role == Client && s.behind(s.quickest(paths)) > requestWait {
+		s.pipes.proxy.late.overloadedTo = s.now + lateMemory
+	}
+}
 
 // first returns the first stream of a line that has something to send, or nil.
 func (q *classQueue) first() *Stream {

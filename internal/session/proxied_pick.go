@@ -6,10 +6,11 @@ import (
 )
 
 const (
-	// A path may hold so many round trips' worth, for a short flight to follow. Less would leave
-	// it idle while a hole holds up its receipts. The exit's receipts wait in the proxy too, so the client needs more.
-	exitRounds, clientRounds = 2.4, 3
-	// On a long route that is cut to mostHeld, but not below leastRounds. Pongs wait behind it, and a hole adds seconds.
+	// A path may hold so many round trips' worth, for an urgent packet to follow. Less would leave
+	// it idle while a hole holds up its receipts. The exit's receipts wait in the proxy too, so the client
+	// needs more. Its requests have more still, so that its datagrams never shut them out.
+	exitRounds, clientRounds, requestRounds = 2.4, 3, 6
+	// On a long route the first two are cut to mostHeld, but not below leastRounds. Pongs wait behind it, and a hole adds seconds.
 	mostHeld, leastRounds = 900 * time.Millisecond, 1.4
 	// For a long flight it is calmRounds, or freeRounds for holeRounds after a hole. That falls to tightRounds as
 	// our queue on the link grows to longQueue of the round trip. With nothing interactive about, it is aloneRounds.
@@ -57,13 +58,20 @@ func (s *Session) soonest(paths []*path, open func(*path) bool) (best *path) {
 	return best
 }
 
-// shortPath returns the path for the next packet of datagrams or short flights, or nil if all are full.
-func (s *Session) shortPath(paths []*path) *path {
-	rounds := exitRounds
-	if s.config.Role == Client {
-		rounds = clientRounds
+// urgentPath returns the path for the next packet of short flights, or else of datagrams alone. It is nil if all are full.
+func (s *Session) urgentPath(paths []*path, flights bool) *path {
+	most := max(float64(mostHeld)/float64(s.rounds(1)), leastRounds)
+	var rounds float64
+	switch {
+	case s.config.Role == Exit:
+		rounds = min(exitRounds, most)
+	case flights:
+		rounds = requestRounds
+	case s.overloaded():
+		rounds = tightRounds
+	default:
+		rounds = min(clientRounds, most)
 	}
-	rounds = min(rounds, max(float64(mostHeld)/float64(s.rounds(1)), leastRounds))
 	return s.soonest(paths, func(p *path) bool { return float64(p.inflight) < rounds*max(s.carries(p), MaxPacket) })
 }
 
@@ -150,7 +158,7 @@ func (s *Session) pausing(paths []*path) bool {
 // pickProxied returns the path for a packet of a short flight, or else of a long one.
 func (s *Session) pickProxied(paths []*path, short bool) *path {
 	if short {
-		return s.shortPath(paths)
+		return s.urgentPath(paths, true)
 	}
 	return s.longPath(paths)
 }

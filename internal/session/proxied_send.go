@@ -28,9 +28,12 @@ func (s *Session) draftProxied(d *draft, usable []*path) *path {
 			return s.finishProxied(d, p)
 		}
 	}
+	if short || signals {
+		s.reviewRequests(paths)
+	}
 	datagrams := s.datagramsDue(paths, next, short || signals)
 	if datagrams || signals || short {
-		p := s.shortPath(paths)
+		p := s.urgentPath(paths, short || signals)
 		if p == nil {
 			return nil
 		}

@@ -3,6 +3,9 @@ package session_test
 import (
 	"testing"
 	"time"
+
+	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/lab/model"
 )
 
 func TestFetchesComeFirstBehindAProxy(t *testing.T) {
@@ -31,5 +34,72 @@ func TestSomeFetchesAreQuickWhereAProxyCannotCarryAll(t *testing.T) {
 	}
 	if quick < len(r.Fetches)/20 || r.Stall > 5*time.Second {
 		t.Errorf("%d of the last %d fetches took under 4 s, and the download stalled for %v", quick, len(r.Fetches)/2, r.Stall)
+	}
+}
+
+// Two TCPs carry about a third of these fetches. The others are late, but none may wait 5 s for a byte.
+func TestEveryStreamMovesWhereAProxyCannotCarryAll(t *testing.T) {
+	t.Parallel()
+	const d, patience = 40 * time.Second, 30 * time.Second
+	for seed := range uint64(4) {
+		w := testkit.Must(model.NewWithProxy("tcp-only,loss=4%,rtt=500ms,jitter=25ms,queue=1s,tcp-proxy=cubic", seed+1))
+		p := w.Connect(2)
+		p.Transfer(false)
+		w.Run(3 * time.Second)
+		p.Call(d)
+		var longest time.Duration
+		w.Every(200*time.Millisecond, d, func() {
+			c, done := p.Open(), false
+			began, movedAt, read := w.Now, w.Now, uint64(0)
+			c.Fetch(func() { done = true })
+			var watch func()
+			watch = func() {
+				if c.App.Read > read {
+					read, movedAt = c.App.Read, w.Now
+				}
+				longest = max(longest, w.Now-movedAt)
+				switch {
+				case done:
+				case w.Now > began+patience:
+					c.App.OnRead = nil
+					c.App.Abort()
+				default:
+					w.After(50*time.Millisecond, watch)
+				}
+			}
+			watch()
+		})
+		w.Run(d)
+		if longest >= 5*time.Second || len(w.Faults) > 0 {
+			t.Errorf("seed %d: a stream waited %v for a byte; faults: %v", seed+1, longest, w.Faults)
+		}
+	}
+}
+
+func TestFetchesGoRoundACarrierThatFreezesBehindAProxy(t *testing.T) {
+	t.Parallel()
+	r, _ := browseOnAPhone(t, "tcp-only,loss=1%,tcp-proxy=bbr; 10s: freeze relay=3", nil)
+	if fetch := r.Fetches.Percentile(1); fetch > 1200*time.Millisecond {
+		t.Errorf("a fetch took %v", fetch)
+	}
+}
+
+func TestALoneJobHasTheLinkBehindAProxy(t *testing.T) {
+	t.Parallel()
+	measure := func(network, job string) model.Result {
+		return testkit.Must(model.Measure("tcp-only,"+network, job, 2, 15*time.Second, 1))
+	}
+	if r := measure("loss=3%,tcp-proxy=bbr", "download"); r.Transfer < 15 {
+		t.Errorf("a download had %.1f Mbit/s", r.Transfer)
+	}
+	if r := measure("loss=0,tcp-proxy=cubic", "video"); r.Pages.Percentile(0.5) > 500*time.Millisecond {
+		t.Errorf("a video's segments took %v", r.Pages.Percentile(0.5))
+	}
+	if r := measure("loss=3%,tcp-proxy=cubic", "call"); r.OnTime < 0.99 {
+		t.Errorf("%.3f of a call was on time", r.OnTime)
+	}
+	// A call's copies would fill this link.
+	if r := measure("loss=1%,rate=200k,queue=1s,tcp-proxy=cubic", "call"); r.OnTime < 0.8 {
+		t.Errorf("%.3f of a call was on time on a slow link", r.OnTime)
 	}
 }
