@@ -59,7 +59,7 @@ func TestARelayProbesThePathAndSendsBareAcknowledgements(t *testing.T) {
 }
 
 func TestFirstDatagramsDifferFromOneCarrierToTheNext(t *testing.T) {
-	const carriers, first = 30, 6
+	const carriers, first = 120, 6 // the later places are mostly acknowledgements
 	relay := startRelay(t)
 	var seen [2][first]map[int]bool // by direction and place, to the nearest 100 bytes
 	for range carriers {
