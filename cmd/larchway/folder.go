@@ -146,7 +146,7 @@ func upToDateAfter(cmd *cobra.Command, ask errand, work folderWork) *cobra.Comma
 			fmt.Fprintln(cmd.ErrOrStderr(), `No exit answers, so the folder is taken to be up to date. Once one does, run "larchway fleet sync".`)
 		}
 		if contact.answered && contact.untold {
-			_, _ = deliver(cmd, contact) // so that no link need carry a change of terms, which earlier clients refuse; a failure shows later
+			_, _ = deliver(cmd, contact) // a change made offline takes effect now, and no link need carry it; a failure shows later
 		}
 		if err := ask(cmd, contact); err != nil {
 			return err

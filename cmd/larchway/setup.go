@@ -312,7 +312,7 @@ func (r *setupRun) sign(cmd *cobra.Command) error {
 
 // isAiling reports whether a node's health is that of one which runs and is reached, but has a fault of its own.
 func isAiling(health string) bool {
-	return health == operator.HealthDiskFault || health == operator.HealthBehind || health == operator.HealthOutdated
+	return health == operator.HealthDiskFault || health == operator.HealthBehind
 }
 
 // accepts reports whether a node's health lets the run go on. An upgrade may be the cure of a fault.

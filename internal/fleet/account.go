@@ -27,7 +27,7 @@ type Account struct {
 	QuotaMB     uint32 // payload in a calendar month, in units of 1,000,000 bytes
 
 	// AsOf is the stamp, in the log, of the latest change that a token's terms include. It is zero
-	// unless no exit had stored that change when the token was signed, since earlier clients refuse such a token.
+	// unless no exit had stored that change when the token was signed.
 	AsOf uint64
 
 	// The rest is in the log alone, and in no signed token.

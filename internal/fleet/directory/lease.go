@@ -2,7 +2,6 @@ package directory
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"sync"
 	"time"
@@ -42,20 +41,16 @@ type LeaseReply struct {
 	Rival *time.Duration `json:"rival,omitempty"`
 }
 
-// Lease asks for one. An exit of an earlier release refuses nobody.
+// Lease asks for one.
 func (c *Client) Lease(ctx context.Context, in LeaseRequest) (LeaseReply, error) {
-	reply, err := call[LeaseReply](ctx, c, callTimeout, pathLease, in)
-	if errors.Is(err, errUnknownCall) {
-		reply.Mark, err = call[uint64](ctx, c, callTimeout, pathMark, in.Writer)
-	}
-	return reply, err
+	return call[LeaseReply](ctx, c, callTimeout, pathLease, in)
 }
 
-func (s *Server) lease(caller member, in *LeaseRequest) (reply LeaseReply, err error) {
-	reply = s.leases.take(time.Now(), in)
+func (s *Server) lease(_ member, in *LeaseRequest) (LeaseReply, error) {
+	reply := s.leases.take(time.Now(), in)
 	reply.Head = s.ledger.Head()
-	reply.Mark, err = s.writers.markFor(caller, &in.Writer) // second, so that it covers the last holder's batch
-	return reply, err
+	reply.Mark = s.writers.markFor(in.Writer) // second, so that it covers the last holder's batch
+	return reply, nil
 }
 
 type leases struct {

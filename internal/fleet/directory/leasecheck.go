@@ -55,8 +55,8 @@ func (s *Server) leased(caller member, in *LeaseCheck) (reply LeaseReply, err er
 		return reply, errRetired
 	}
 	reply.Refused = s.leases.contested(time.Now(), in.Writer)
-	reply.Mark, err = s.writers.markFor(caller, &in.Writer) // second, so that it covers the last holder's batch
-	return reply, err
+	reply.Mark = s.writers.markFor(in.Writer) // second, so that it covers the last holder's batch
+	return reply, nil
 }
 
 // contested reports whether another writer holds a lease. Others learn that they have a rival.

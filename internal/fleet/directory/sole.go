@@ -77,7 +77,7 @@ type Sole struct {
 
 func (s *Server) soleItems(member, *struct{}) (Sole, error) {
 	heard := len(s.host.Unseen()) < len(s.ledger.Exits())-1 ||
-		slices.ContainsFunc(s.Relays(), func(r RelaySeen) bool { return r.Age < NewsTime && !r.Load.Outdated })
+		slices.ContainsFunc(s.Relays(), func(r RelaySeen) bool { return r.Age < NewsTime })
 	s.sole.mu.Lock()
 	defer s.sole.mu.Unlock()
 	return Sole{len(s.sole.ids), heard}, nil

@@ -5,9 +5,6 @@ import (
 	"sync"
 )
 
-// pathMark is what earlier releases have in place of pathLease. It gives only the Mark.
-const pathMark = "/v2/mark"
-
 // A Writer names a database that orders changes to accounts. The operator's commands share the empty name.
 type Writer string
 
@@ -28,11 +25,12 @@ func (ws *writers) note(w Writer) {
 	ws.mark = rand.Uint64()
 }
 
-func (ws *writers) markFor(_ member, w *Writer) (uint64, error) {
+// markFor returns the mark of the last write that was not w's.
+func (ws *writers) markFor(w Writer) uint64 {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
-	if *w == ws.last {
-		return ws.others, nil
+	if w == ws.last {
+		return ws.others
 	}
-	return ws.mark, nil
+	return ws.mark
 }

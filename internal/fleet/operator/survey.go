@@ -28,7 +28,6 @@ const (
 	HealthConnecting = "connecting"  // a node that has had no trunk for a moment
 	HealthCutOff     = "cut-off"     // a node with no trunk
 	HealthBehind     = "behind"      // a relay that cannot serve its latest record
-	HealthOutdated   = "outdated"    // a relay of an earlier release, which serves but hears of no change
 	HealthCatchingUp = "catching-up" // an exit that admits nobody yet
 	HealthDraining   = "draining"
 	HealthFull       = "full"
@@ -170,8 +169,6 @@ func nodeState(n *authority.Node, load directory.Load) NodeState {
 		s.Health = HealthCutOff
 	case load.Connecting:
 		s.Health = HealthConnecting
-	case load.Outdated:
-		s.Health = HealthOutdated
 	case load.DiskFault != "":
 		s.Health = HealthDiskFault
 	case load.Draining || n.State == fleet.Draining:

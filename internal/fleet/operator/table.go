@@ -67,7 +67,7 @@ func (n NodeState) ownNotes() (notes []string) {
 
 // Notes returns what needs attention, in sentences.
 func (s Survey) Notes() (notes []string) {
-	var behind, partial, blocked, outdated []string
+	var behind, partial, blocked []string
 	for _, e := range s.Exits {
 		if e.Error != "" {
 			notes = append(notes, fmt.Sprintf("%s does not answer: %s", e.Name, e.Error))
@@ -93,9 +93,6 @@ func (s Survey) Notes() (notes []string) {
 		if r.Looks == LooksNoQUIC {
 			notes = append(notes, fmt.Sprintf("%s fails clients over UDP, and none has reported on TCP yet. Either its address is blocked, or a firewall closes its UDP port %d.", r.Name, r.Addr.Port()))
 		}
-		if r.Load.Outdated {
-			outdated = append(outdated, r.Name)
-		}
 	}
 	notes = slices.Concat(notes, s.moveNotes(), s.cellNotes())
 	if len(behind) > 0 {
@@ -103,9 +100,6 @@ func (s Survey) Notes() (notes []string) {
 	}
 	if len(partial) > 0 {
 		notes = append(notes, `Part of the log is missing, or two copies of the folder have added to it, until "larchway fleet sync": `+strings.Join(partial, ", "))
-	}
-	if len(outdated) > 0 {
-		notes = append(notes, `These run an earlier release, and hear of no "larchway node set" and no new exit until they are upgraded: `+strings.Join(outdated, ", "))
 	}
 	if len(blocked) > 0 {
 		notes = append(notes, `Running, but failing for most clients; "larchway node set --addr" moves one: `+strings.Join(blocked, ", "))
