@@ -29,6 +29,7 @@ func (c *client) findCarriers() (list []carrier) {
 		flows[k] = append(flows[k], r)
 	}
 	open := map[key]int{}
+	openedBy := map[key]time.Time{}
 	for _, r := range c.events {
 		e := r.Event
 		if e.Name != evUp && e.Name != evAbandoned && e.Name != evClosed {
@@ -40,15 +41,19 @@ func (c *client) findCarriers() (list []carrier) {
 			delete(open, k)
 		}
 		if e.Name == evUp {
+			// A connection over TCP keeps its flow, whatever was dialled to its relay while it was silent.
+			if e.Reason != "revived" || k.proto != "tcp" {
+				openedBy[k] = r.Time
+			}
 			open[k] = len(list)
-			list = append(list, c.newCarrier(r, flows[k]))
+			list = append(list, c.newCarrier(r, openedBy[k], flows[k]))
 		}
 	}
 	return list
 }
 
-// newCarrier takes the carrier's flow to be the newest to its relay.
-func (c *client) newCarrier(up record, flows []record) carrier {
+// newCarrier takes the carrier's flow to be the newest that had been opened to its relay by that time.
+func (c *client) newCarrier(up record, openedBy time.Time, flows []record) carrier {
 	k := carrier{span: span{up.Time, never, up}, socketClosed: never}
 	for _, r := range between(c.events, up.Time, never) {
 		if e := r.Event; e.Name == evClosed && e.Relay == up.Event.Relay && e.Kind == up.Event.Kind && r.Time.After(up.Time) {
@@ -60,7 +65,7 @@ func (c *client) newCarrier(up record, flows []record) carrier {
 		k.socketClosed = kill.from
 	}
 	var opened record
-	for _, r := range between(flows, time.Time{}, up.Time) {
+	for _, r := range between(flows, time.Time{}, openedBy) {
 		if r.Flow.What == history.FlowOpen {
 			opened = r
 		}
