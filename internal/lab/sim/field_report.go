@@ -9,8 +9,6 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"larchway.example/larchway/internal/lab/check"
 	"larchway.example/larchway/internal/lab/load"
 )
@@ -27,19 +25,7 @@ type Field []Visit
 
 // BrowseField plays the visits of so many seeds from first, on that many goroutines.
 func BrowseField(ctx context.Context, network string, first uint64, users, workers int) (Field, error) {
-	field := make(Field, users)
-	visits, failed := errgroup.WithContext(ctx)
-	visits.SetLimit(workers)
-	for i := 0; i < users && failed.Err() == nil; i++ {
-		visits.Go(func() (err error) {
-			field[i], err = Browse(network, first+uint64(i), nil)
-			return err
-		})
-	}
-	if err := cmp.Or(visits.Wait(), ctx.Err()); err != nil {
-		return nil, err
-	}
-	return field, nil
+	return playSeeds(ctx, first, users, workers, func(seed uint64) (Visit, error) { return Browse(network, seed, nil) })
 }
 
 // FetchFigures sum up some fetches.

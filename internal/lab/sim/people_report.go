@@ -1,15 +1,12 @@
 package sim
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"slices"
 	"text/tabwriter"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"larchway.example/larchway/internal/lab/load"
 )
@@ -22,19 +19,7 @@ type Groups []Group
 
 // PlayGroups plays so many seeds from first, on that many goroutines.
 func PlayGroups(ctx context.Context, censor string, first uint64, seeds, workers int) (Groups, error) {
-	groups := make(Groups, seeds)
-	playing, failed := errgroup.WithContext(ctx)
-	playing.SetLimit(workers)
-	for i := 0; i < seeds && failed.Err() == nil; i++ {
-		playing.Go(func() (err error) {
-			groups[i], err = PlayGroup(censor, first+uint64(i), nil)
-			return err
-		})
-	}
-	if err := cmp.Or(playing.Wait(), ctx.Err()); err != nil {
-		return nil, err
-	}
-	return groups, nil
+	return playSeeds(ctx, first, seeds, workers, func(seed uint64) (Group, error) { return PlayGroup(censor, seed, nil) })
 }
 
 // Shares sum up some fetches. Each is a percentage of all the fetches of all users.
