@@ -78,22 +78,26 @@ func (p *Pilot) skipsElsewhere(s *skipper) bool {
 	return false
 }
 
-// planSkipping tells each path, new ones too, whether its carrier loses packets.
+// planSkipping tells each path, new ones too, whether its carrier loses packets, and whether the network rules that out.
 func (p *Pilot) planSkipping(now Time) {
 	for id, s := range p.skippers {
 		l := p.link(id)
 		s.failed = (l == nil || !l.Alive()) && s.state != carrier.SkipOff && s.state != carrier.SkipAsked
 	}
+	refused := p.history.Record.RefusesSkipping(now)
 	for _, l := range p.links {
 		s := p.skippers[l.ID]
-		if s == nil {
-			continue
+		if s != nil {
+			s.seenAt = now
 		}
-		s.seenAt = now
 		for _, j := range p.joins.On(l.ID) {
-			if j.Keys != nil {
+			if j.Keys == nil {
+				continue
+			}
+			if s != nil {
 				j.Group.Core.SetSkipped(now, j.Path, s.state.Loses())
 			}
+			j.Group.Core.SetUnskippable(j.Path, refused)
 		}
 	}
 	maps.DeleteFunc(p.skippers, func(_ CarrierID, s *skipper) bool { return now > s.seenAt+suspectFor })

@@ -61,6 +61,7 @@ type proxyPipe struct {
 	// Packets below these numbers have had their chance of a copy, and of a hedge.
 	copied, hedged uint64
 	toldTo         Time // client: until then, the exit's word stands
+	unskippable    bool // see SetUnskippable
 }
 
 // proxied reports that p's last hop is a TCP that we can neither see nor steer.
@@ -68,15 +69,23 @@ func (p *path) proxied() bool {
 	return p.feed != nil && p.feed.reach == reachProxy || p.heardAt < p.pipe.proxy.toldTo
 }
 
-// Proxied reports whether the carriers in use pass a proxy that ends TCP. Each then has a window of
-// its own that loss keeps small, so the session's rate grows with their number.
+// SetUnskippable tells a client whether the network keeps a path's relay from skipping holes. Loss then keeps
+// the window of the client's own kernel small, so the client sends on that path as it does behind a proxy.
+func (s *Session) SetUnskippable(id PathID, unskippable bool) {
+	if p := s.path(id); p != nil {
+		p.pipe.proxy.unskippable = unskippable
+	}
+}
+
+// Proxied reports whether the carriers in use pass a proxy that ends TCP, or are unskippable. Each
+// then has a window of its own that loss keeps small, so the session's rate grows with their number.
 func (s *Session) Proxied() bool { return s.turns.proxied }
 
 // reviewProxied decides that. A new path is taken to pass the proxy that the others do.
 func (s *Session) reviewProxied() {
 	q := &s.turns
 	q.proxied = q.ordered && !q.steered && !s.allFreeze &&
-		slices.ContainsFunc(s.paths, func(p *path) bool { return !p.closed && p.proxied() })
+		slices.ContainsFunc(s.paths, func(p *path) bool { return !p.closed && p.SelfPaced && (p.proxied() || p.pipe.proxy.unskippable) })
 	if !q.proxied {
 		s.pipes.proxy.late.disband(q)
 	}
