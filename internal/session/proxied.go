@@ -115,7 +115,8 @@ func (s *Session) rounds(n float64) time.Duration {
 
 // ownQueue returns the queue that we have made on the link, as a share of the bare round trip.
 func (s *Session) ownQueue() float64 {
-	return max(float64(s.rounds(1))/float64(s.pipes.proxy.bare+maxReceiptDelay)-1, 0)
+	bare := cmp.Or(s.pipes.proxy.bare, s.rounds(1))
+	return max(float64(s.rounds(1))/float64(bare+maxReceiptDelay)-1, 0)
 }
 
 // carriesBare returns how many bytes p can deliver in a bare round trip.

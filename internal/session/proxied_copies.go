@@ -28,7 +28,7 @@ const (
 // coverFor returns the cover of an urgent packet.
 func (s *Session) coverFor(d *draft, paths []*path) cover {
 	request := s.config.Role == Client && d.lane != datagramLane
-	if s.holed() && (request || s.roomy(paths)) {
+	if s.holed() && !s.saving && (request || s.roomy(paths)) {
 		return copied
 	}
 	return hedged

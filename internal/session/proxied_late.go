@@ -36,12 +36,16 @@ func (s *Session) reviewRequests(paths []*path) {
 	}
 }
 
-// first returns the first stream of a line that has something to send, or nil.
-func (q *classQueue) first() *Stream {
-	for ; q.Len() > 0; q.drop(q.front()) {
-		if st := q.front(); st.sendable() {
+// firstShort returns the first short flight of a line, or nil. One that has grown long since it came
+// goes to its own class, or it would hold up those behind it while it waits for a path.
+func (q *classQueue) firstShort() *Stream {
+	for q.Len() > 0 {
+		st := q.front()
+		if st.sendable() && st.short() {
 			return st
 		}
+		q.drop(st)
+		st.s.turns.add(st)
 	}
 	return nil
 }
@@ -59,11 +63,11 @@ func (st *Stream) isLate() bool {
 // nextProxied returns the stream whose turn it is, or nil, and whether it is in the late line.
 func (s *Session) nextProxied() (next *Stream, late bool) {
 	timely, line := &s.turns.classes[0], &s.pipes.proxy.late
-	for next = timely.first(); next != nil && next.isLate(); next = timely.first() {
+	for next = timely.firstShort(); next != nil && next.isLate(); next = timely.firstShort() {
 		timely.pop(next.place.user)
 		line.push(next)
 	}
-	oldest := line.first()
+	oldest := line.firstShort()
 	if oldest != nil && s.now > oldest.place.since+overloadAfter {
 		line.overloadedTo = s.now + overloadFor
 	}
@@ -81,16 +85,13 @@ func (l *lateLine) served(st *Stream, n int) {
 	s := st.s
 	st.place.flight += float64(n)
 	st.place.sentAt, st.lateTo = s.now, s.now+lateMemory
-	if !st.short() {
-		l.drop(st)
-		s.turns.add(st)
-	}
 	l.endTurn(st.place.user)
 }
 
 // disband gives the streams back to the schedule.
 func (l *lateLine) disband(q *schedule) {
-	for st := l.first(); st != nil; st = l.first() {
+	for l.Len() > 0 {
+		st := l.front()
 		l.drop(st)
 		q.add(st)
 	}

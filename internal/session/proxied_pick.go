@@ -77,18 +77,19 @@ func (s *Session) urgentPath(paths []*path, flights bool) *path {
 
 // roomy reports that the paths have window to spare, as they do with little loss or a proxy that ignores it.
 func (s *Session) roomy(paths []*path) bool {
-	if s.now < s.pipes.proxy.filledTo {
+	t := &s.pipes.proxy
+	if s.now < t.filledTo {
 		return false
 	}
+	load := float64(t.urgent.Within(s.now, roomySpan)) / roomySpan.Seconds()
 	if s.config.Role == Client {
-		return s.pipes.proxy.waited.Value < pressedShare/2 // it sends too little to learn what they carry
+		return t.waited.Value < pressedShare/2 && load < copyRate // it sends too little to learn what they carry
 	}
 	carried := 0.0
 	for _, p := range paths {
 		carried += s.carries(p)
 	}
-	urgent := float64(s.pipes.proxy.urgent.Within(s.now, roomySpan)) * float64(s.rounds(1)) / float64(roomySpan)
-	return carried > roomyFactor*urgent
+	return carried > roomyFactor*load*s.rounds(1).Seconds()
 }
 
 // holed reports that the paths have had holes of late. A new session assumes so.

@@ -68,7 +68,7 @@ func (s *Session) datagramsDue(paths []*path, next *Stream, ride bool) bool {
 
 // addUrgent fills the draft with datagrams, signals and short flights.
 func (s *Session) addUrgent(d *draft, datagrams, signals, short bool) {
-	d.limit = MaxPacket - wire.MinHint - roomForDate - s.trim()
+	d.limit = MaxPacket - wire.MinHint - roomForDate
 	if datagrams {
 		s.addPieces(d)
 		d.lane = datagramLane
@@ -98,14 +98,16 @@ func (s *Session) draftLong(d *draft, paths []*path) *path {
 		return nil
 	}
 	p.pipe.bulkTo = p.next + 1
-	d.limit = MaxPacket - wire.MinHint - s.trim()
+	d.limit = MaxPacket - wire.MinHint
 	s.addFlights(d, false)
 	d.limit = MaxPacket
 	return s.finishProxied(d, p)
 }
 
 // addFlights adds the bytes of streams in turn, for as long as they are short flights or else long ones.
+// The caller restores the draft's limit.
 func (s *Session) addFlights(d *draft, short bool) {
+	d.limit -= s.trim()
 	for d.room() >= leastFrameRoom {
 		switch st, late := s.nextProxied(); {
 		case st == nil || (st.lane() == shortLane) != short:
