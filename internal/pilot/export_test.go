@@ -48,6 +48,7 @@ func (p *Pilot) Lulled() bool {
 
 func (p *Pilot) Sessions() int                    { return len(p.sessions.All()) }
 func (p *Pilot) Exits() (primary, standby uint16) { return p.sessions.Lead().Exits() }
+func (p *Pilot) Proxied() bool                    { return p.sessions.Lead().Core.Proxied() }
 func (p *Pilot) Record() *ways.Record             { return &p.history.Record }
 func (p *Pilot) Knows(addr netip.AddrPort) bool   { return p.dir.Listed(addr) }
 

@@ -42,3 +42,14 @@ func TestCarriersThatFailAfterAskingToSkipMakeTheNextOnesRefrain(t *testing.T) {
 		}
 	}
 }
+
+func TestASessionSparesItsKernelsWindowOnANetworkThatRefusesSkipping(t *testing.T) {
+	w := newWorld(t, "tcp-only,loss=0", 1).settle()
+	if w.mustFetch(100, time.Minute); w.Pilot.Proxied() {
+		t.Error("it did so before any refusal")
+	}
+	w.tellOfSkipping(carrier.SkipRefused)
+	if w.mustFetch(100, time.Minute); !w.Pilot.Proxied() {
+		t.Error("it did not after one")
+	}
+}
