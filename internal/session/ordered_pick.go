@@ -43,17 +43,16 @@ func (s *Session) passBlockedTurn(usable []*path, next *Stream) *Stream {
 		return next
 	}
 	var list [maxPaths]*path
-	var blocked bool
-	if s.turns.proxied {
-		blocked = s.pickProxied(usable, false) == nil && s.pickProxied(usable, true) != nil
-	} else {
-		blocked = s.bulkPipe(usable, next) == nil && len(s.expressPipes(usable, list[:0], shortLane)) > 0
-	}
-	if blocked {
+	if s.bulkPipe(usable, next) == nil && len(s.expressPipes(usable, list[:0], shortLane)) > 0 {
 		s.turns.turn++
 		return s.turns.peek()
 	}
 	return next
+}
+
+// keepApart follows an interactive packet.
+func (s *Session) keepApart() {
+	s.pipes.reservedTo = min(max(s.pipes.reservedTo, s.now)+reserveEach, s.now+reserveMost)
 }
 
 // pickPipe is pick for Ordered paths. It also reports whether the packet
@@ -71,13 +70,10 @@ func (s *Session) pickPipe(usable []*path, kind work, l lane, next *Stream) (p *
 		}
 	}
 	if kind == workDatagram || kind == workStream && next.class() == 0 && len(s.streams) > 1 {
-		s.pipes.reservedTo = min(max(s.pipes.reservedTo, s.now)+reserveEach, s.now+reserveMost)
+		s.keepApart()
 	}
 	if kind == workDatagram {
 		s.pipes.callTo = min(max(s.pipes.callTo, s.now)+maxCallGap, s.now+callMemory)
-	}
-	if s.turns.proxied {
-		return s.pickProxied(usable, true), false
 	}
 	if p = s.callPipe(usable); kind == workDatagram && s.datagrams.sparse.Len() > 0 && p != nil && s.prompt(p) {
 		return p, false // copies would only make holes for short flights
@@ -127,9 +123,6 @@ func (s *Session) copying() bool {
 // bulkPipe returns the path for the next packet of bulk. Both ends take the
 // oldest that has not proved slow, so that its receipts come back on it too.
 func (s *Session) bulkPipe(usable []*path, next *Stream) (best *path) {
-	if s.turns.proxied {
-		return s.pickProxied(usable, false)
-	}
 	// Short flights overdraw the windows, and must not shut out the turns of others.
 	urgent := next.class() == 0 || s.turns.first() > 0 && !s.pipes.alone
 	var list [maxPaths]*path

@@ -36,6 +36,14 @@ func (s *Session) reviewRequests(paths []*path) {
 	}
 }
 
+// tricklePatience returns how long the stream's bytes may stand still. A request and the first bytes of its reply share one wait.
+func (st *Stream) tricklePatience() time.Duration {
+	if st.out.Reached() == 0 && st.needsTurn() {
+		return 0
+	}
+	return trickleAfter
+}
+
 // firstShort returns the first short flight of a line, or nil. One that has grown long since it came
 // goes to its own class, or it would hold up those behind it while it waits for a path.
 func (q *classQueue) firstShort() *Stream {

@@ -155,16 +155,3 @@ func (s *Session) pausing(paths []*path) bool {
 	t.pauseAt = s.now + pauseEvery
 	return false
 }
-
-// pickProxied returns the path for a packet of a short flight, or else of a long one.
-func (s *Session) pickProxied(paths []*path, short bool) *path {
-	if short {
-		return s.urgentPath(paths, true)
-	}
-	return s.longPath(paths)
-}
-
-// keepApart follows an interactive packet.
-func (s *Session) keepApart() {
-	s.pipes.reservedTo = min(max(s.pipes.reservedTo, s.now)+reserveEach, s.now+reserveMost)
-}

@@ -54,7 +54,8 @@ func (st *Stream) reviewStandstill(resuming bool) bool {
 	} else if s.now < st.reinjectedAt+st.backoff() {
 		w.bytes, w.confirm = w.bytes && w.tries == 0, false
 	}
-	bytesStuck := w.bytes && (s.backedUp() || w.tries > 0 && s.now-w.since >= everywhereAfter)
+	allSlow := s.backedUp() || s.turns.proxied
+	bytesStuck := w.bytes && (allSlow || w.tries > 0 && s.now-w.since >= everywhereAfter)
 	confirmStuck := w.confirm && unheard >= everywhereAfter
 	w.everywhere = (bytesStuck || confirmStuck) && s.othersMayBeQuicker() || w.bytes && st.shutOut()
 	return sending || confirming
@@ -75,7 +76,7 @@ func (st *Stream) patience() time.Duration {
 	s, queued := st.s, st.needsTurn() && st.standstill.tries == 0
 	switch strained := s.strained(); {
 	case s.turns.proxied:
-		return trickleAfter
+		return st.tricklePatience()
 	case strained && !s.losing() && !st.needsTurn():
 		// They may have spent their wait in line, and a copy would only lengthen that for the rest.
 		return max(st.place.sentAt, st.reinjectedAt) + reinjectAfter - st.standstill.since
