@@ -10,14 +10,14 @@ The session treated these paths as if a governor kept them well. Counting bytes 
 - The first 16 KB of every flight counted as short, and one turn in four went to long transfers.
 - The window grew with the link's queue, which no governor bounded. On a mobile link with no loss at all, fetch p50 was 1.5 s.
 
-## The design
+## The first design
 
 The exit finds the proxy by [its relay's reports](one-controller-for-tcp.md), and tells the client in a hint. Both ends then send nothing twice, and give each packet to the path with the least ahead of it.
 A path holds what it delivers in 2.5 round trips for a short flight, and in 1.3 for a long one. The second grows to five while there are holes to cover and short flights stay prompt. Long transfers pause every 8 s, so that their own queue never passes for the route.
 
 If short flights alone are more than the paths can take, fresh ones pass those that have waited, and a call yields to them.
 
-## What each step gained
+### What each step gained
 
 These are from the model, for two seeds of the main job on three carriers. The mobile link has 10 Mbit/s that varies, 25 ms of jitter and 1 s of queue. Cells are fetch p50 and p99 in seconds.
 
@@ -45,11 +45,88 @@ The ranges are over small changes to other constants. The third row starved fetc
 
 With real packets, in one run of 40 s each, fetch p99 fell from 6.3 to 1.6 s on `clean` with 3% loss, and from 12.5 to 3.1 s on the mobile link at 5%. The second pair of runs had timers 21 ms late, and the first 9 ms.
 
-## What it costs
+### What it cost
 
 A download gets less where the proxy used to keep the link's queue full: 4.7 Mbit/s in place of 5.9 on the mobile link with no loss. On `clean` with no loss it gets 14.1 in place of 14.9, and fetch p99 is 0.70 s in place of 0.58, though the median is lower.
 Pages still fail wherever the proxy's TCPs carry less than they need. Only more connections could change that.
 
-## A wrong guess
+### A wrong guess
 
 We took a path for proxied until a receipt had come as promptly as TCP's acknowledgement. At 30% loss nearly every receipt waits for a hole, and one real run crawled for 7 s. A relay that sees losses now assumes that there is no proxy, and has 10 s to prove it.
+
+## The second design: a sender of its own
+
+The first design left the cohort failing up to 38% of its fetches on `people`, and breaking P4. This one replaces it (`session/proxied*.go`).
+
+### What is possible
+
+The proxy's CUBIC holds about 4.5 segments at 5% loss and 3 at 10%. `ss` on the lab's proxy showed 18 KB/s on each carrier at 8% and 170 ms. The main job's fetches need 65 KB/s and its call 9.
+
+| Loss; round trip with jitter | One carrier, KB/s | Carriers that the fetches need |
+|---|---|---|
+| 1%; 150 ms | about 110 | 1 |
+| 5%; 165 ms | about 40 | 2 |
+| 8%; 200 ms | 18 | 4 |
+| 5%; 500 ms, as beside a neighbour's BBR download | about 13 | 5 or more |
+
+A phone with no root cannot change what its kernel acknowledges, and a session has four carriers at most. Under `people`'s censor these users had two on average. So **for some users no sender can serve every fetch**,
+and the number of carriers matters more than anything below. In the model, far users behind CUBIC had 32% of their fetches over 2 s with four carriers, and 47% with three. The pilot now fills its places sooner behind a proxy.
+
+Even a fetch that is served first takes about ten round trips when the windows are full. Each of its two replies waits for the slowest of its segments, behind others' holes.
+
+### The design
+
+| Question | Answer | Why |
+|---|---|---|
+| How much may a path hold? | 2.4 times the most that it has lately delivered in a round trip | The most is TCP's window. A mean falls with every hole, and starved a proxy with BBR |
+| Which round trip? | That of packets with little before them | It has a neighbour's queue in it, and not the proxy's |
+| What shares a packet? | Datagrams, signals, short flights and receipts | A kernel's window counts segments, however small |
+| When do long flights go? | Only while no short one waits, and never on the newest path | They had one turn in twelve, which is 8% of the window |
+| Are there copies? | If the paths carry five times the urgent load. Otherwise only a hedge, after 2.2 round trips | TCP's own resend is as quick as an earlier hedge |
+| What if short flights are too many? | One that waits 300 ms steps aside, its stream's next flight follows it, and the call yields | The rest then have short waits. Those who stepped aside get what is left, oldest first |
+| And P4? | Each waiting stream gets four bytes on every path, at once and then every 1.2 s | 100 bytes for each took up to a sixth of the window |
+| What of the way up? | Requests have twice the room of datagrams, and a call yields while they are held up | Most breaches of P4 were requests that waited 3 to 6 s behind the call |
+
+A client whose network refuses [skipping](skipping-holes.md) has the same problem in its own kernel, and now uses this sender too.
+
+### What each choice gained
+
+These are from the model, on the cohort's own draws from `people`, with one to four carriers. For tuning, the model's BBR was given Linux's rule for senders with little to say. That patch is not in the tree.
+Each row changes one thing, in the design as it then stood. The first rows are of 73 far users behind CUBIC, and differences under two points are noise.
+
+| Change | Fetches over 2 s; over 3 s; failed, % |
+|---|---|
+| The call does not yield | 61; 49; 23 became 67; 55; 29 |
+| Stepping aside after 1 s, 500, 300 and 150 ms | 62; 46; 21, then 59; 42; 22, then 52; 38; 23, then 52; 45; 24 |
+| A late stream's next flight is not late | 50; 38; 24 became 52; 40; 25 |
+| Holding 0.8 or 1.1 round trips' worth in place of 1.5, each with two packets more | 61; 49; 23 became 74; 60; 32 and 68; 55; 28 |
+| A hedge after 4 round trips | 61; 49; 23 became 63; 51; 23 |
+| No loss on the way up, which no sender can arrange | 62; 47; 24 became 56; 39; 19 |
+
+| On two carriers at 5% loss and 600 ms | Streams that waited 5 s, in a minute |
+|---|---|
+| At first | 53 |
+| First bytes at once | 39 |
+| That, and room for requests | 20 |
+| That first change, and a call that yields to requests | 2.7 |
+| All, and on every path | 0.3 |
+
+### With real packets
+
+RESULTS
+
+### What gained nothing
+
+These were variants of a few lines, and were not kept as commits.
+
+- Admitting new streams no faster than the paths can finish them moved no share by over a point. The wait is in the proxy and behind holes, and not in our line.
+- Letting a stalled path take more, or a wide one, helped far users behind BBR by a point or two, and cost those behind CUBIC more.
+- Keeping a path for the call alone left it as late as before.
+- At the phone we tried quick acknowledgements, no tail probes and no governor. One run of each showed a tenth, and a second, on overloaded cores, showed nothing. That is unsettled, and they were left out.
+- The same sender behind a CDN, at 3% loss, cut the median page from 2.2 to 1.5 s. Fetches were no quicker, and the call and the download a little worse (one run each), so a CDN keeps the governed sender.
+
+### Wrong guesses
+
+- We blamed pongs behind the proxy's buffer for the carriers that were abandoned and revived. With a round trip of 0.5 s, two of the proxy's timeouts in a row take 2.7 s whatever it holds. That remains.
+- A path's window was renewed only when it was full. Long flights never filled it after the link had slowed, so it stayed high, and a megabyte went into the proxy at once.
+- The client took the queue of its own download for a full uplink, and stopped copying its call.
