@@ -82,3 +82,9 @@ The price is that only the simulator now fails CI for a lesser regression in one
 | `TestDeathAndReturnSpread`, `TestACertificateIsAskedForAgainOnceItCanBeStored`, `TestStreamsFinishWithNoStandby` and 13 trials of failover | Once each, within five minutes in which the host withheld 29 to 63% of the CPU over a whole run. Unrelated processes stood still together for 25 s. The third passed 12 of 12 with stops of up to 3 s. |
 | `TestStreamsAndDatagramsReachAddressesAndNames` | Once, in those minutes, with 82% withheld. Its echoes of a mebibyte were only partly done after 20 s. A deadline for each read was tried and undone, since it would let a crawl pass. |
 | `TestAnAdoptedConnectionGoesOnWithAKernel/lossy` | Once, in those same minutes. It hung for about 150 s, so the product may be at fault, and the cause is not known. It did not come back in over 800 runs: with stops of 3 or 25 s, 16 at once on one core, with the adoption up to 18 s late, and with sleeps between the adoption's steps. The test now says how far the connection had come. |
+
+## A hop's waits beside all the other end-to-end tests
+
+In one run of CI on cfaef0e9, `TestALoneUsersFetchesCrossAHopInTime` had a median of 880 ms and a p99 of 8.4 s, against its ceiling of 5 s. Its carriers had also taken over a minute to come up. It shared seven cores with up to 35 other tests.
+We suspected that day's new sender for proxied paths, which a hop's users take. But on idle cores that build and the one before had the same p99, 0.47 to 0.50 s. With twelve runs on four cores they had 1.0 to 1.3 s and 1.0 to 1.6 s.
+So the failure was **not reproduced**, and a starved machine is only the likeliest cause. The two tests that time a lone user of a hop now run with the heavy tests, which have cores of their own. Their limits, loads and seeds are as they were.
