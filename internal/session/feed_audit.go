@@ -149,7 +149,7 @@ func (s *Session) audit(id UplinkID) {
 	}
 	for _, p := range paths {
 		t := &p.feed.testimony
-		if !worst(p, paths) {
+		if !worst(p, paths) || !s.mayDemote(p, paths) {
 			t.poor = 0
 			continue
 		}
@@ -194,6 +194,13 @@ func (s *Session) steeredWindow(p *path) int {
 		return maxSteered
 	}
 	return min(unconfirmedWindow+int(t.receipted-t.audited), maxSteered)
+}
+
+// mayDemote reports whether it says anything of p that it is the worst. A neighbour's full queue drops most from whichever
+// path has the bulk, and the controller ignores a demoted path's trains, so only one is demoted at a time.
+func (s *Session) mayDemote(p *path, paths []*path) bool {
+	other := func(o *path) bool { return o != p && s.demoted(o) }
+	return !s.uplink(p.uplink).control.Competing() && !slices.ContainsFunc(paths, other)
 }
 
 // worst reports that p is far worse than each of the others with which it can be compared.

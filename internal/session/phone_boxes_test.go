@@ -10,13 +10,9 @@ import (
 // The fourth release's fetches took under 400 ms here. See journal/checking-phones-without-udp.md.
 func TestFetchesAreQuickThoughEachFlowIsPoliced(t *testing.T) {
 	t.Parallel()
-	testkit.KnownIssue(t, `the slowest fetches took`, "on tls, a policer for each flow can make the slowest fetches take over a second")
 	r, _ := browseOnAPhone(t, "tcp-only,loss=0,flow-police=4M", nil)
-	switch wait := r.Fetches.Percentile(0.99); {
-	case wait > 4*time.Second:
-		t.Fatalf("a wait of %v is far worse than the known issue's", wait)
-	case wait > 400*time.Millisecond:
-		t.Fatalf("the slowest fetches took %v", wait)
+	if wait := r.Fetches.Percentile(0.99); wait > 400*time.Millisecond {
+		t.Errorf("the slowest fetches took %v", wait)
 	}
 }
 

@@ -77,3 +77,16 @@ func TestAPhoneCompetesWithADownloadThatWasThereFirst(t *testing.T) {
 		t.Errorf("the download had %.1f Mbit/s", rate)
 	}
 }
+
+// BBR keeps a short buffer overflowing, and each drop is a hole. See journal/phones-on-real-links.md.
+func TestAPhonesPagesAreQuickBesideBBRInAShortBuffer(t *testing.T) {
+	t.Parallel()
+	testkit.KnownIssue(t, `the slowest pages took`, "on tls, pages are slow beside a BBR download in a short buffer")
+	r := poolOnAPhone("tcp-only,loss=2%,neighbours=bbr")
+	switch median, slowest := r.Pages.Percentile(0.5), r.Pages.Percentile(0.95); {
+	case median > 4500*time.Millisecond || r.Transfer < 1:
+		t.Fatalf("a median of %v beside %.1f Mbit/s is far worse than the known issue's", median, r.Transfer)
+	case slowest > 4*time.Second:
+		t.Fatalf("the slowest pages took %v", slowest)
+	}
+}

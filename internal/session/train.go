@@ -3,6 +3,7 @@ package session
 import (
 	"slices"
 
+	"larchway.example/larchway/internal/session/rate"
 	"larchway.example/larchway/internal/session/wire"
 )
 
@@ -50,7 +51,11 @@ func (s *Session) couple(d *draft, p *path) byte {
 	case p.steered() && s.turns.steered && !d.filler && s.turns.peek() != nil && !s.allFreeze:
 		// Its relay times it by TCP's acknowledgements, which come in pairs.
 		*t = train{path: p, at: s.now, left: s.control.Train(s.now, d.haste), short: d.lane <= shortLane}
-		if t.left > 0 {
+		switch {
+		case t.left == 0:
+		case s.control.Competing() && s.control.Loss().Measured() > rate.HopelessLoss:
+			t.left = pairedTrain - 1 // a full queue would drop the rest, and each is a hole
+		default:
 			t.left += pairedTrain
 		}
 	case !p.SelfPaced && (d.filler || s.turns.peek() != nil) && !s.allFreeze:

@@ -13,6 +13,9 @@ const (
 	// A retreat begins below retreatYield, and keeps retreatShare of the rate for retreatRounds.
 	retreatYield, retreatShare, retreatRounds, retreatEvery = 0.85, 0.6, 4, 10 * time.Second
 
+	// Where relays resend, they take what little a retreat leaves, so retreats are further apart by resendsPatience.
+	resendsPatience = 30 * time.Second
+
 	// adjustFor is how long BBR goes on as if it had the link to itself.
 	adjustFor = 4 * time.Second
 	// calmFor outlasts the pauses that TCP makes.
@@ -53,6 +56,9 @@ type competition struct {
 func (m *competition) againstTCP(now time.Duration) bool {
 	return m.on && m.fullAt > 0 && now < m.fullAt+fullMemory
 }
+
+// Competing reports that someone else keeps a queue on the link.
+func (c *Controller) Competing() bool { return c.competition.on }
 
 func (c *Controller) beginCompeting(now time.Duration) {
 	m, k, s := &c.competition, &c.capacity, &c.standing
@@ -121,10 +127,14 @@ func (c *Controller) compete(now time.Duration) {
 		m.fullAt = now
 	}
 	m.dropped += (1 - yield - m.dropped) / 16
-	crowd := o.highest > c.flight.trip*3/2 || m.dropped > crowdDrops
+	// A relay's resends and repeats meet a full queue in bursts, and lose that much beside one BBR.
+	crowd := o.highest > c.flight.trip*3/2 || m.dropped > crowdDrops && !c.policer.resends
 	switch {
 	case yield < retreatYield && m.fullAt == now && m.retreat == 0 && (crowd || now >= m.nextRetreat && k.rate > k.usual/4 && c.flight.total > learningBytes):
 		m.retreat, m.resume, m.nextRetreat = retreatRounds, k.rate*yield, now+max(retreatEvery, 40*c.rtt)
+		if c.policer.resends {
+			m.nextRetreat += resendsPatience
+		}
 		k.rate, m.crowd = k.rate*retreatShare*yield, crowd
 	case calm && (m.retreat > 0 || !m.againstTCP(now)):
 	case m.retreat > 0 && o.lowest < c.standing.previous*7/8:

@@ -165,6 +165,8 @@ func (c *Controller) Resolved(now time.Duration, s Stamp, streak int) {
 			p.limit = 0
 		}
 		p.enter(listening)
+	case !c.competition.on && p.resends && p.phase != dipping && c.standing.rounds > 0 && c.last.delay > peerQueue:
+		p.enter(listening) // a short buffer overflows too
 	case c.competition.on:
 		if c.last.delay < c.standing.highest*2/3 {
 			p.background.Count(lost, 5000)
