@@ -36,7 +36,15 @@ type Conn struct {
 	out     segment
 	buf     []byte
 	watcher watcher
+	lent    *burstBuffer // to the machine, until all that it holds is acknowledged
 }
+
+// A burstBuffer holds a connection's first writes after a pause, if those are of leastBurst bytes or more.
+type burstBuffer [32 << 10]byte
+
+const leastBurst = 1 << 10
+
+var burstBuffers = sync.Pool{New: func() any { return new(burstBuffer) }}
 
 func newConn(s state, backlog []byte, l link, unread func() []byte, window int) *Conn {
 	c := &Conn{link: l, unread: unread, born: time.Now(), m: newMachine(s, window), timerAt: never, buf: make([]byte, s.MSS+60)}
@@ -54,6 +62,10 @@ func newConn(s state, backlog []byte, l link, unread func() []byte, window int) 
 func (c *Conn) now() time.Duration { return time.Since(c.born) }
 
 func (c *Conn) flushLocked() {
+	if c.lent != nil && c.m.buffer == nil {
+		burstBuffers.Put(c.lent)
+		c.lent = nil
+	}
 	now := c.now()
 	for c.m.poll(now, &c.out) {
 		c.link.write(c.m.encode(c.buf, &c.out))
@@ -156,6 +168,10 @@ func (c *Conn) Write(p []byte) (int, error) {
 	}
 	c.m.label(c.now(), len(p), c.watcher.labels)
 	c.watcher.labels = nil
+	if c.lent == nil && c.m.buffer == nil && len(p) >= leastBurst {
+		c.lent = burstBuffers.Get().(*burstBuffer)
+		c.m.buffer = c.lent[:0]
+	}
 	c.m.buffer = append(c.m.buffer, p...)
 	c.flushLocked()
 	return len(p), nil
