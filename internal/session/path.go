@@ -302,16 +302,27 @@ func (s *Session) Delivering() bool { return s.route.delivering }
 func (s *Session) Paths() []PathStatus {
 	list := make([]PathStatus, 0, len(s.paths))
 	for _, p := range s.paths {
-		if p.closed {
-			continue
+		if !p.closed {
+			list = append(list, s.statusOf(p))
 		}
-		list = append(list, PathStatus{
-			ID: p.id, Traits: p.Traits, State: p.reported, Proven: p.health.Proven(), Throttled: p.share.throttled(s.now),
-			RTT: p.delay.Smoothed, Loss: p.loss.Value, Awaiting: p.health.Awaiting() || p.receipted == 0, LastHeard: p.heardAt, Worked: p.health.Worked(),
-			BytesSent: p.bytesSent, BytesReceived: p.bytesReceived,
-		})
 	}
 	return list
+}
+
+// Path returns a snapshot of one path, if it is open.
+func (s *Session) Path(id PathID) (PathStatus, bool) {
+	if p := s.path(id); p != nil && !p.closed {
+		return s.statusOf(p), true
+	}
+	return PathStatus{}, false
+}
+
+func (s *Session) statusOf(p *path) PathStatus {
+	return PathStatus{
+		ID: p.id, Traits: p.Traits, State: p.reported, Proven: p.health.Proven(), Throttled: p.share.throttled(s.now),
+		RTT: p.delay.Smoothed, Loss: p.loss.Value, Awaiting: p.health.Awaiting() || p.receipted == 0, LastHeard: p.heardAt, Worked: p.health.Worked(),
+		BytesSent: p.bytesSent, BytesReceived: p.bytesReceived,
+	}
 }
 
 func (s *Session) path(id PathID) *path {

@@ -89,14 +89,10 @@ type Join struct {
 
 // Status returns the core's figures for j, if it is a path.
 func (j *Join) Status() (session.PathStatus, bool) {
-	if j.Keys != nil {
-		for _, status := range j.Group.Core.Paths() {
-			if status.ID == j.Path {
-				return status, true
-			}
-		}
+	if j.Keys == nil {
+		return session.PathStatus{}, false
 	}
-	return session.PathStatus{}, false
+	return j.Group.Core.Path(j.Path)
 }
 
 // A Table holds all of a client's joins.
