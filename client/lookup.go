@@ -11,7 +11,10 @@ import (
 	"larchway.example/larchway/internal/sys/dnsstub"
 )
 
-var errPortZero = errors.New("nothing can listen on port 0")
+var (
+	errPortZero        = errors.New("nothing can listen on port 0")
+	errMalformedAnswer = errors.New("the exit's answer is malformed")
+)
 
 // LookUp asks the exit for a name's IPv4 addresses, which takes a round trip and waits through an
 // outage. There is no need to before DialContext. If the name has no address, the error is a
@@ -31,22 +34,32 @@ func (c *Client) lookUp(ctx context.Context, name string) (dest.Found, error) {
 	if err != nil || !to.IsLookUp() {
 		return dest.Found{}, dest.ErrName
 	}
-	conn, err := c.dial(ctx, to)
+	answer, err := c.ask(ctx, to, dest.MaxFoundLen)
 	if err != nil {
 		return dest.Found{}, err
+	}
+	found, ok := dest.DecodeFound(answer)
+	if !ok {
+		return found, errMalformedAnswer
+	}
+	return found, nil
+}
+
+// ask opens a stream that the exit answers itself, with at most so many bytes.
+func (c *Client) ask(ctx context.Context, question dest.Addr, most int) ([]byte, error) {
+	conn, err := c.dial(ctx, question)
+	if err != nil {
+		return nil, err
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Abort() })()
 	_ = conn.CloseWrite() // Read says why, if it failed
-	answer, err := io.ReadAll(io.LimitReader(conn, dest.MaxFoundLen+1))
-	switch found, ok := dest.DecodeFound(answer); {
+	answer, err := io.ReadAll(io.LimitReader(conn, int64(most)+1))
+	switch {
 	case ctx.Err() != nil:
-		return found, ctx.Err()
-	case err != nil:
-		return found, err
-	case !ok:
-		return found, errors.New("the exit's answer is malformed")
-	default:
-		return found, nil
+		return nil, ctx.Err()
+	case len(answer) > most:
+		return nil, errMalformedAnswer
 	}
+	return answer, err
 }

@@ -66,6 +66,9 @@ func (l *Language) Text(key string, args ...string) string {
 	return strings.NewReplacer(pairs...).Replace(text)
 }
 
+// Count writes a whole number in the language's digits.
+func (l *Language) Count(n int) string { return l.number(float64(n)) }
+
 // number writes a value that is not negative, to one decimal place, in the language's digits.
 func (l *Language) number(value float64) string {
 	digits := []rune(l.Texts["digits"])

@@ -14,6 +14,7 @@ import (
 	"larchway.example/larchway/internal/base/ctxtime"
 	"larchway.example/larchway/internal/exit/egress"
 	"larchway.example/larchway/internal/fleet"
+	logentry "larchway.example/larchway/internal/fleet/entry"
 	"larchway.example/larchway/internal/fleet/firewall"
 	"larchway.example/larchway/internal/fleet/gossip"
 	"larchway.example/larchway/internal/fleet/ledger"
@@ -30,6 +31,7 @@ type settings struct {
 	rulesFault  error
 	refuser     firewall.Refuser
 	denials     denials
+	domestic    uint64      // the serial of the list of domestic sites that the exit gives out
 	firstCaught atomic.Bool // the settings that came with the first catching up are in effect
 	listening   atomic.Bool // see listenForLaterExits
 }
@@ -66,6 +68,10 @@ func (x *Exit) followSettings() {
 	}
 	x.egress.SetControlPorts(x.controlPorts())
 	s.denials = x.followDenials(s.denials)
+	if list, ok := records.CellAfter(logentry.Domestic, 0, logentry.SignedList, s.domestic); ok {
+		s.domestic = list.Stamp
+		x.egress.SetDomestic(list.Stamp, list.Value)
+	}
 	rules := firewall.For(node.Addr().Addr(), &node.Settings, records)
 	if s.listening.Load() {
 		rules.Control = nil

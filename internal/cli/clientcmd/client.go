@@ -65,7 +65,6 @@ relink, the file or variable counts again only once its link has changed.`,
 	flags.BoolVar(&f.StayBlocked, "keep-kill-switch", false, "with --tun, leave the machine offline after a clean stop too")
 	flags.StringVar(&f.dns, "dns", "", "with --tun, give real addresses in place of stand-ins, from the resolver at `IP`, or from the exit's own if IP is \"exit\"")
 	flags.BoolVar(&f.HTTP3, "http3", false, "with --tun, let browsers use HTTP/3, which is much slower through the tunnel than TCP")
-	flags.BoolVar(&f.PlainTCP, "plain-tcp", false, "never let a relay acknowledge lost TCP segments, which a censor could notice; with no UDP, sending is then far slower under loss")
 	flags.BoolVar(&f.SaveData, "save-data", false, "use less data for chats and other trickles, which then wait longer on a lossy link")
 	return cmd
 }
@@ -77,6 +76,7 @@ func (f *clientFlags) addAccountFlags(cmd *cobra.Command) {
 	flags.StringVar(&f.StateDir, "state", "", stateUsage)
 	flags.StringVar(&f.EventsFile, "events", "", "append events to `FILE`, one JSON object a line")
 	flags.StringVar(&f.localAddr, "local-addr", "", "dial relays from this `IP` address")
+	flags.BoolVar(&f.PlainTCP, "plain-tcp", false, "never let a relay acknowledge lost TCP segments, which a censor could notice; with no UDP, sending is then far slower under loss")
 	flags.Uint16Var(&f.Buffer, "buffer", daemon.DefaultBuffer, "let streams buffer up to this many `MiB` on a fast link; 20 suits a small device")
 }
 
@@ -85,6 +85,7 @@ func (f *clientFlags) addSessionFlags(cmd *cobra.Command) {
 	f.addAccountFlags(cmd)
 	flags := cmd.Flags()
 	f.ruleFlags.add(flags)
+	flags.BoolVar(&f.Domestic, "domestic", false, "reach the operator's list of domestic sites outside the tunnel, so that they see your address and your provider sees them")
 	flags.TextVar(&f.Uplinks, "uplinks", f.Uplinks, "on a machine with several networks, the `MODE`: \"preferred\" uses another only while the first fails, \"standby\" keeps a carrier ready on it, and \"both\" adds their rates")
 	flags.StringSliceVar(&f.VPNs, "vpn", nil, "take this PPP `INTERFACE` for a VPN, and use no other uplink while the machine prefers it (repeatable; * is a wildcard)")
 }
@@ -140,6 +141,9 @@ func (f *clientFlags) run(ctx context.Context) error {
 func (f *clientFlags) read(args []string) (err error) {
 	if f.StayBlocked && !f.WholeDevice {
 		return errors.New("--keep-kill-switch needs --tun")
+	}
+	if f.Domestic && f.ruleFlags.tunnelOnly {
+		return errors.New("--domestic adds nothing to --tunnel-only, with which all that you do not name goes direct already")
 	}
 	if f.LANs != nil && !f.WholeDevice {
 		return errors.New("--lan needs --tun; to share the proxy port, give --listen and a password")

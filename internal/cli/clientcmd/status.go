@@ -11,7 +11,7 @@ import (
 )
 
 func statusCommand() *cobra.Command {
-	var asJSON, relays bool
+	var asJSON, relays, domestic bool
 	cmd := &cobra.Command{
 		Use:   "status",
 		Short: "Show what the running client is doing",
@@ -23,10 +23,15 @@ The same, with a timeline, is at the proxy's address in a browser.`,
 	find := addClientFinder(cmd)
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	cmd.Flags().BoolVar(&relays, "relays", false, "show relays' addresses, which JSON always has; keep them to yourself")
+	cmd.Flags().BoolVar(&domestic, "domestic", false, "print the operator's list of domestic sites instead, whether or not it is on")
+	cmd.MarkFlagsMutuallyExclusive("domestic", "json")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		address, err := find()
 		if err != nil {
 			return err
+		}
+		if domestic {
+			return address.CopyDomestic(cmd.Context(), cmd.OutOrStdout())
 		}
 		st, err := address.Status(cmd.Context())
 		if err != nil {

@@ -72,15 +72,16 @@ type Config struct {
 
 // Egress is safe for concurrent use.
 type Egress struct {
-	cfg     Config
-	names   *reach.Names
-	dials   *rate.Limiter // beyond each session's own
-	policy  atomic.Pointer[Policy]
-	denied  atomic.Pointer[deny.List]
-	own     atomic.Pointer[ownAddrs]
-	exits   atomic.Pointer[[]netip.Addr]
-	others  atomic.Pointer[blocks] // the rest of their machines' addresses
-	maxSend int                    // the kernel grants no larger send buffer
+	cfg      Config
+	names    *reach.Names
+	dials    *rate.Limiter // beyond each session's own
+	policy   atomic.Pointer[Policy]
+	denied   atomic.Pointer[deny.List]
+	domestic atomic.Pointer[domesticList]
+	own      atomic.Pointer[ownAddrs]
+	exits    atomic.Pointer[[]netip.Addr]
+	others   atomic.Pointer[blocks] // the rest of their machines' addresses
+	maxSend  int                    // the kernel grants no larger send buffer
 	// reusesTimeWait reports whether a port in TIME-WAIT is as good as free for an address that uses timestamps.
 	reusesTimeWait func(netip.Addr) bool
 	ports          *ports

@@ -66,6 +66,11 @@ func (l *lookUp) serve(tunnel Tunnel) {
 		}
 		tunnel.CloseWrite()
 	}
+	awaitEnd(tunnel)
+}
+
+// awaitEnd finishes a stream on which the client may send nothing but its end.
+func awaitEnd(tunnel Tunnel) {
 	switch n, err := tunnel.Read(make([]byte, 1)); {
 	case n > 0:
 		tunnel.Reset(session.ReasonForbidden, Delivery{Exact: true})

@@ -99,14 +99,15 @@ type socket struct {
 // TCP is one stream's connection to its destination. It is for one goroutine at
 // a time, never waits, and moves bytes only in Serve.
 type TCP struct {
-	egress *Egress
-	tunnel Tunnel
-	to     dest.Addr
-	lookUp *lookUp // set if the stream is one, and then it has nothing else
-	caller *caller // nil unless the dial waits for the operator's pass
-	dial   *dial   // nil once it is over
-	sock   *socket // nil until connected, and again once closed
-	last   Delivery
+	egress  *Egress
+	tunnel  Tunnel
+	to      dest.Addr
+	lookUp  *lookUp  // set if the stream is one, and then it has nothing else
+	listing *listing // likewise
+	caller  *caller  // nil unless the dial waits for the operator's pass
+	dial    *dial    // nil once it is over
+	sock    *socket  // nil until connected, and again once closed
+	last    Delivery
 
 	down    downloader
 	up      uploader
@@ -130,6 +131,9 @@ type dial struct {
 
 // Connect starts to dial to, or to look it up if that is what it asks for.
 func (e *Egress) Connect(to dest.Addr, tunnel Tunnel) *TCP {
+	if after, ok := to.AsksForDomestic(); ok {
+		return &TCP{tunnel: tunnel, listing: e.startListing(after, tunnel), last: Delivery{Exact: true}}
+	}
 	if to.IsLookUp() {
 		return &TCP{tunnel: tunnel, lookUp: e.startLookUp(to.Name, tunnel), last: Delivery{Exact: true}}
 	}
@@ -218,6 +222,10 @@ func (t *TCP) Readable() { t.up.drained = false }
 func (t *TCP) Serve(now session.Time) (next session.Time) {
 	if t.lookUp != nil && !t.ending {
 		t.lookUp.serve(t.tunnel)
+		return session.Never
+	}
+	if t.listing != nil && !t.ending {
+		t.listing.serve(t.tunnel)
 		return session.Never
 	}
 	if t.caller != nil && !t.ending {

@@ -20,3 +20,14 @@ func (l *Ledger) Rows(table entry.Table) map[uint64]entry.Cells {
 	}
 	return rows
 }
+
+// CellAfter returns a copy of one cell, unless its stamp is no later than the given one. So a large value is copied only when it changes.
+func (l *Ledger) CellAfter(table entry.Table, key uint64, field entry.Field, stamp uint64) (c entry.Cell, ok bool) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	if c, ok = l.tables[table].get(key).Get(field); !ok || c.Stamp <= stamp {
+		return entry.Cell{}, false
+	}
+	c.Value = slices.Clone(c.Value)
+	return c, true
+}

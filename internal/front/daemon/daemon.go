@@ -18,6 +18,7 @@ import (
 	"larchway.example/larchway/internal/dial/uplink"
 	"larchway.example/larchway/internal/front"
 	"larchway.example/larchway/internal/front/core"
+	"larchway.example/larchway/internal/front/domestic"
 	"larchway.example/larchway/internal/front/gateway"
 	"larchway.example/larchway/internal/front/proxy"
 	"larchway.example/larchway/internal/front/routes"
@@ -48,6 +49,7 @@ type Config struct {
 	Password front.Password
 	Forwards []Forward
 	Rules    *rules.Set
+	Domestic bool // the operator's list of domestic sites goes direct
 
 	// WireGuard, if valid, is where to serve a gateway's devices.
 	WireGuard netip.AddrPort
@@ -73,6 +75,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := checkLocalAddr(config.LocalAddr); err != nil {
 		return err
 	}
+	config.Rules = cmp.Or(config.Rules, new(rules.Set))
 	listeners, err := listenAll(config)
 	for _, l := range listeners {
 		defer l.Close()
@@ -126,6 +129,8 @@ func Run(ctx context.Context, config Config) (err error) {
 	if events != nil {
 		defer events.hurry()
 	}
+	sites := domestic.Follow(domestic.Config{Client: c, StateDir: config.StateDir, Rules: config.Rules, On: config.Domestic, Log: config.Log})
+	defer sites.Close()
 	shared.Attach(c)
 	network := shared.Network()
 	address := Address{Proxy: reachable(listeners[0]), Password: config.Password, Key: front.Password(rand.Text()), Secret: rand.Text()}
@@ -148,6 +153,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		return st
 	}
 	page := status.NewServer(current, config.Password, address.Key)
+	page.ShowDomestic(sites)
 	room := front.Listener{Most: front.ConnsPerStream * c.StreamLimit(), Crowded: crowd.note}
 	var ends outcomes
 	local := address.serveProofs(ends.serve(takeInvites(keeper, page, address.Key), config.Password))

@@ -25,7 +25,7 @@ func RunHop(ctx context.Context, config Config, users hop.Config) error {
 	if err = cmp.Or(err, checkLocalAddr(config.LocalAddr)); err != nil {
 		return err
 	}
-	session := client.Config{Invite: invite, StateDir: config.StateDir, LocalAddr: config.LocalAddr, MemoryLimit: int64(config.Buffer) << 20}
+	session := client.Config{Invite: invite, StateDir: config.StateDir, LocalAddr: config.LocalAddr, PlainTCP: config.PlainTCP, MemoryLimit: int64(config.Buffer) << 20}
 	ports, err := hop.Open(ctx, users, &session)
 	if err != nil {
 		return err

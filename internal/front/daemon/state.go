@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -62,6 +63,14 @@ func (a Address) Status(ctx context.Context) (report.Status, error) {
 		return report.Status{}, err
 	}
 	return status.Fetch(ctx, a.Proxy, cmp.Or(a.Password, a.Key))
+}
+
+// CopyDomestic writes the operator's list of domestic sites, which the client fetches if need be.
+func (a Address) CopyDomestic(ctx context.Context, out io.Writer) error {
+	if _, err := a.Status(ctx); err != nil { // which shows that it is the client
+		return err
+	}
+	return status.CopyDomestic(ctx, out, a.Proxy, cmp.Or(a.Password, a.Key))
 }
 
 // savedAddress is an Address in its file, whose strings must be UTF-8.

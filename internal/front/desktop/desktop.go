@@ -54,6 +54,8 @@ type System interface {
 type settings struct {
 	On          bool   `json:"on"`
 	SystemProxy bool   `json:"system_proxy"`
+	Domestic    bool   `json:"domestic,omitempty"`
+	PlainTCP    bool   `json:"plain_tcp,omitempty"`
 	Language    string `json:"language,omitempty"` // empty for the system's
 	Port        int    `json:"port"`
 }
@@ -91,11 +93,13 @@ func Start(dir string, system System) (*App, error) {
 		return nil, errors.Join(err, a.systemProxy().restore())
 	}
 	a.quitting, a.quit = context.WithCancel(context.Background())
+	a.tunnel.choose(a.settings)
 	a.apply()
 	a.publish()
 
 	page := status.NewServer(a.Status, "", a.Key)
 	page.Control(a)
+	page.ShowDomestic(&a.tunnel)
 	var ctx context.Context
 	ctx, a.stop = context.WithCancel(context.Background())
 	a.serving.Go(func() { front.Serve(ctx, l, proxy.Handler(&a.tunnel, "", page)) })
@@ -193,7 +197,14 @@ func (a *App) Change(ctx context.Context, c status.AppChange) error {
 	if c.Language != nil {
 		a.settings.Language = texts.Match(*c.Language).Tag
 	}
-	if c.Link != nil || c.On != nil || c.SystemProxy != nil {
+	if c.Domestic != nil {
+		a.settings.Domestic = *c.Domestic
+	}
+	if c.PlainTCP != nil {
+		a.settings.PlainTCP = *c.PlainTCP
+	}
+	a.tunnel.choose(a.settings)
+	if c.Link != nil || c.On != nil || c.SystemProxy != nil || c.PlainTCP != nil {
 		a.apply()
 		err = errors.Join(err, a.failure)
 	}
@@ -231,6 +242,7 @@ func (a *App) publish() {
 	v := &status.AppView{
 		HasLink: a.tunnel.hasLink(), On: a.tunnel.running(), SystemProxy: a.settings.SystemProxy, AtLogin: a.system.StartsAtLogin(),
 		Language: texts.Match(append([]string{a.settings.Language}, a.system.Languages()...)...).Tag, Proxy: a.Proxy,
+		Domestic: a.settings.Domestic, PlainTCP: a.settings.PlainTCP,
 	}
 	v.LinkRefused = a.tunnel.wentBack()
 	v.Displaced = v.On && v.SystemProxy && !a.systemProxy().held()

@@ -13,10 +13,12 @@ import (
 
 	"larchway.example/larchway/client"
 	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/client/texts"
 	"larchway.example/larchway/internal/base/dest"
 	"larchway.example/larchway/internal/front"
 	"larchway.example/larchway/internal/front/core"
 	"larchway.example/larchway/internal/front/daemon"
+	"larchway.example/larchway/internal/front/domestic"
 	"larchway.example/larchway/internal/front/rules"
 	"larchway.example/larchway/internal/pilot/contacts"
 )
@@ -32,11 +34,14 @@ var errOff = errors.New("the app is disconnected")
 type tunnel struct {
 	dir     string
 	current atomic.Pointer[run]
+
+	domestic, plainTCP bool // the user's choices
 }
 
 type run struct {
 	*core.Keeper
 	network front.Network
+	sites   *domestic.Follower
 	link    string // the last that the user was told is saved
 }
 
@@ -65,21 +70,49 @@ func (t *tunnel) start() error {
 	if err := home.Add(rules.Direct, homeNetworks); err != nil {
 		return err
 	}
-	keeper, err := core.StartClient(context.Background(), client.Config{Invite: link, StateDir: t.dir, MemoryLimit: daemon.DefaultBuffer << 20})
+	keeper, err := core.StartClient(context.Background(), client.Config{Invite: link, StateDir: t.dir, PlainTCP: t.plainTCP, MemoryLimit: daemon.DefaultBuffer << 20})
 	if err != nil {
 		return err
 	}
 	go keeper.FinishTrial()
 	shared := core.New(core.Config{Rules: home, Log: log.Default()})
 	shared.Attach(keeper.Client)
-	t.current.Store(&run{keeper, shared.Network(), link})
+	sites := domestic.Follow(domestic.Config{Client: keeper.Client, StateDir: t.dir, Rules: home, On: t.domestic, Log: log.Default()})
+	t.current.Store(&run{keeper, shared.Network(), sites, link})
 	return nil
 }
 
 func (t *tunnel) stop() {
 	if r := t.current.Swap(nil); r != nil {
+		r.sites.Close()
 		r.Client.Close() // a count of dials that it could not save only makes the next client wait
 	}
+}
+
+// choose follows the user's switches. A carrier keeps the habits that it began with, so a change of plain TCP leaves the tunnel stopped.
+func (t *tunnel) choose(s settings) {
+	if s.PlainTCP != t.plainTCP {
+		t.stop()
+	}
+	if r := t.current.Load(); r != nil && s.Domestic != t.domestic {
+		r.sites.Turn(s.Domestic)
+	}
+	t.domestic, t.plainTCP = s.Domestic, s.PlainTCP
+}
+
+// Describe and Text implement status.Domestic.
+func (t *tunnel) Describe(l *texts.Language) string {
+	if r := t.current.Load(); r != nil {
+		return r.sites.Describe(l)
+	}
+	return ""
+}
+
+func (t *tunnel) Text(ctx context.Context, l *texts.Language) string {
+	if r := t.current.Load(); r != nil {
+		return r.sites.Text(ctx, l)
+	}
+	return l.Text("domestic_offline")
 }
 
 // fetch returns the link that text stands for, which may be a short address.

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/net/dns/dnsmessage"
 
+	"larchway.example/larchway/internal/base/dest"
 	"larchway.example/larchway/internal/front/rules"
 	"larchway.example/larchway/internal/sys/dnsstub"
 )
@@ -43,10 +44,18 @@ func (r *Resolver) LookUpDirect(ctx context.Context, name string) ([]netip.Addr,
 
 // deciding returns those addresses of a direct name by which it is to be routed.
 func (r *Resolver) deciding(name string, addrs []netip.Addr) []netip.Addr {
-	if _, hasRule := r.ruleFor(name); hasRule || r.Rules == nil {
-		return addrs
+	if judge := r.judgeOf(name); judge != nil {
+		return judge.Strictest(addrs)
 	}
-	return r.Rules.Strictest(addrs)
+	return addrs
+}
+
+// judgeOf returns the rules that a direct name's addresses must meet, or nil.
+func (r *Resolver) judgeOf(name string) *rules.Set {
+	if r.Rules == nil {
+		return nil
+	}
+	return r.Rules.ForAddressesOf(dest.Addr{Name: name})
 }
 
 // lookUpAsked is for the name in a query, whose sender has applied its search list already.
@@ -255,10 +264,10 @@ func (s search) askForAddresses(ctx context.Context, server netip.AddrPort) resu
 
 // needsFamilies reports whether a direct name's addresses of each family could tunnel or block it.
 func (r *Resolver) needsFamilies(name string) (ipv4, ipv6 bool) {
-	if _, hasRule := r.ruleFor(name); hasRule || r.Rules == nil {
-		return false, false
+	if judge := r.judgeOf(name); judge != nil {
+		return judge.Guards()
 	}
-	return r.Rules.Guards()
+	return false, false
 }
 
 // reachesAny asks the kernel for routes, and sends nothing.

@@ -17,6 +17,11 @@ type Request struct {
 	Link *string `json:"link,omitempty"`
 	// Exclude lists all the packages that are to stay outside the tunnel.
 	Exclude *[]string `json:"exclude,omitempty"`
+	// Domestic and PlainTCP set the user's switches.
+	Domestic *bool `json:"domestic,omitempty"`
+	PlainTCP *bool `json:"plain_tcp,omitempty"`
+	// ShowDomestic asks for the list of domestic sites, in the Screen's DomesticFile.
+	ShowDomestic bool `json:"show_domestic,omitempty"`
 }
 
 // Facts are what only the app can know. It sends them first, and again at each change.
@@ -41,6 +46,13 @@ type Screen struct {
 	Notice string            `json:"notice,omitempty"`
 	Labels map[string]string `json:"labels"`
 	RTL    bool              `json:"rtl"`
+	// Domestic and PlainTCP are the user's switches, and DomesticLine says what the first sends direct.
+	Domestic     bool   `json:"domestic"`
+	PlainTCP     bool   `json:"plain_tcp"`
+	DomesticLine string `json:"domestic_line,omitempty"`
+	// DomesticFiles counts how often the core has written DomesticFile, which is text for the user.
+	DomesticFile  string `json:"domestic_file"`
+	DomesticFiles int    `json:"domestic_files"`
 	// Device is nil until there is a link.
 	Device *Device `json:"device,omitempty"`
 }
@@ -73,4 +85,5 @@ var labels = []string{
 	"connect", "disconnect", "link_label", "link_paste", "link_save", "translated_by_model",
 	"android_replace", "android_apps", "android_always_on", "android_always_on_how",
 	"android_down", "android_down_detail", "android_no_vpn",
+	"domestic", "domestic_risk", "domestic_show", "plain_tcp", "plain_tcp_why",
 }

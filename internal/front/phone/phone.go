@@ -19,6 +19,7 @@ import (
 	"larchway.example/larchway/client/texts"
 	"larchway.example/larchway/internal/base/statefile"
 	"larchway.example/larchway/internal/front/core"
+	"larchway.example/larchway/internal/front/domestic"
 	"larchway.example/larchway/internal/front/rules"
 )
 
@@ -44,12 +45,18 @@ type phone struct {
 	system   *android
 	link     string // empty if there is none
 	excluded excludedApps
+	choices  choices
+	rules    rules.Set                    // none but the list of domestic sites
 	notice   func(*texts.Language) string // nil for none
 	news     core.News                    // the client has had an event
 
-	keeper  *core.Keeper // not nil while there are both a link and a device
-	serving *serving     // likewise
-	shown   []byte
+	keeper   *core.Keeper       // not nil while there are both a link and a device
+	serving  *serving           // likewise
+	domestic *domestic.Follower // likewise
+	shown    []byte
+
+	listing  <-chan string // nil unless the user waits to see that list
+	listings int           // how often it has been written for them
 
 	fetching *fetching // nil unless a short address is being fetched
 }
@@ -85,6 +92,8 @@ func Run(ctx context.Context, config Config) error {
 			if err := p.carry(ctx); err != nil {
 				return err
 			}
+		case text := <-p.listing:
+			p.writeDomestic(text)
 		case <-p.serving.ended():
 			return fmt.Errorf("the device failed: %w", p.serving.err)
 		case r := <-requests:
@@ -107,6 +116,9 @@ func (p *phone) load() {
 	if err := statefile.Load(filepath.Join(p.StateDir, appsFile), appsVersion, &p.excluded); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		p.tellFailure(err)
 	}
+	if err := statefile.Load(filepath.Join(p.StateDir, choicesFile), choicesVersion, &p.choices); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		p.tellFailure(err)
+	}
 	var err error
 	if p.link, err = core.ReadInvite(filepath.Join(p.StateDir, core.InviteFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		p.tellFailure(err)
@@ -127,6 +139,12 @@ func (p *phone) handle(ctx context.Context, r received) {
 		p.disconnect()
 	case r.Link != nil:
 		p.takeLink(ctx, *r.Link)
+	case r.Domestic != nil:
+		p.choose(choices{Domestic: *r.Domestic, PlainTCP: p.choices.PlainTCP})
+	case r.PlainTCP != nil:
+		p.choose(choices{Domestic: p.choices.Domestic, PlainTCP: *r.PlainTCP})
+	case r.ShowDomestic:
+		p.showDomestic(ctx)
 	case r.Exclude != nil:
 		apps := slices.Compact(slices.Sorted(slices.Values(*r.Exclude)))
 		if err := statefile.Save(filepath.Join(p.StateDir, appsFile), appsVersion, excludedApps{apps}); err != nil {
@@ -152,8 +170,8 @@ func (p *phone) carry(ctx context.Context) (err error) {
 	if p.keeper == nil && p.fetching != nil {
 		return nil // the fetch has the state folder, and its end leads here again
 	}
-	shared := core.New(core.Config{Rules: new(rules.Set), Services: openResolver, RollFile: filepath.Join(p.StateDir, rollFile), Log: p.Log})
-	config := client.Config{Invite: p.link, StateDir: p.StateDir, OnEvent: p.news.After(p.OnEvent)}
+	shared := core.New(core.Config{Rules: &p.rules, Services: openResolver, RollFile: filepath.Join(p.StateDir, rollFile), Log: p.Log})
+	config := client.Config{Invite: p.link, StateDir: p.StateDir, PlainTCP: p.choices.PlainTCP, OnEvent: p.news.After(p.OnEvent)}
 	if err := shared.OpenDevice(ctx, p.system, &config); err != nil {
 		return err
 	}
@@ -164,6 +182,9 @@ func (p *phone) carry(ctx context.Context) (err error) {
 			return err
 		}
 		go p.keeper.FinishTrial()
+		p.domestic = domestic.Follow(domestic.Config{
+			Client: p.keeper.Client, StateDir: p.StateDir, Rules: &p.rules, On: p.choices.Domestic, Changed: p.news.Tell, Log: p.Log,
+		})
 	}
 	shared.Attach(p.keeper.Client)
 	p.serving = serve(ctx, shared)
@@ -182,11 +203,12 @@ func (p *phone) stopClient() {
 	if p.stopServing(); p.keeper == nil {
 		return
 	}
+	p.domestic.Close()
 	if err := p.keeper.Client.Close(); err != nil {
 		p.Log.Printf("closing the client: %v", err)
 	}
 	p.followLink()
-	p.keeper = nil
+	p.keeper, p.domestic = nil, nil
 }
 
 // disconnect lets go of the device first, since the phone is offline until then.

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"path/filepath"
 	"time"
 
 	"larchway.example/larchway/client/report"
@@ -23,6 +24,11 @@ func (p *phone) show() (report.State, error) {
 	screen := Screen{Socket: p.socket, State: status.State, Summary: language.Describe(status), RTL: language.RTL, Labels: map[string]string{}}
 	for _, key := range labels {
 		screen.Labels[key] = language.Text(key)
+	}
+	screen.Domestic, screen.PlainTCP = p.choices.Domestic, p.choices.PlainTCP
+	screen.DomesticFile, screen.DomesticFiles = filepath.Join(p.StateDir, domesticFile), p.listings
+	if p.domestic != nil {
+		screen.DomesticLine = p.domestic.Describe(language)
 	}
 	if p.notice != nil {
 		screen.Notice = p.notice(language)

@@ -24,13 +24,20 @@ type Router struct {
 	anyDirect bool
 }
 
-// Permit is for front.Direct. A name that is direct only for want of a rule has by
-// then been looked up, so the rule for its address can be obeyed at no cost.
+// Permit is for front.Direct. A name that is direct only for want of a rule, or by the domestic
+// list, has by then been looked up, so the rule for its address can be obeyed at no cost.
 func (r *Router) Permit(ctx context.Context, to dest.Addr, addr netip.Addr) error {
-	if _, found := r.Rules.Find(to); found {
+	judge := r.Rules.ForAddressesOf(to)
+	if judge == nil {
 		return nil
 	}
-	switch r.Rules.Match(dest.Addr{IP: addr.WithZone("")}) {
+	addr = addr.WithZone("")
+	action, hasRule := judge.Find(dest.Addr{IP: addr})
+	// The domestic list must not open the user's own networks. A censor's forged answer is often such an address too.
+	if isDomestic := judge != r.Rules; isDomestic && !hasRule && isUnroutedAddr(addr) {
+		action = Tunnel
+	}
+	switch action {
 	case Block:
 		return front.ErrBlocked
 	case Tunnel:
@@ -92,7 +99,7 @@ func (r *Router) Associate(ctx context.Context, receive front.Receiver) (front.A
 	a.open[Tunnel] = func() (front.Association, error) { return a.tunnel.Associate(ctx, receive) }
 	a.open[Direct] = func() (front.Association, error) { return r.Direct.Associate(ctx, receive) }
 	if _, err := a.way(Tunnel); err != nil {
-		if r.once.Do(func() { r.anyDirect = r.Rules.Default == Direct || r.Rules.Has(Direct) }); !r.anyDirect {
+		if r.once.Do(func() { r.anyDirect = r.Rules.Default == Direct || r.Rules.Has(Direct) }); !r.anyDirect && r.Rules.fallback() == nil {
 			return nil, err
 		}
 	}

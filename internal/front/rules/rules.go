@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"unicode"
 
 	"golang.org/x/net/idna"
@@ -45,6 +46,9 @@ type Set struct {
 	guards4, guards6 bool
 
 	expressions []expression // the latest wins
+
+	domestic atomic.Pointer[Domestic] // see SetDomestic
+	draft    *Draft                   // if set, it gets every entry in place of this Set
 }
 
 // A digest stands for a name in lower case with no final dot.
@@ -125,6 +129,9 @@ func (s *Set) add(action Action, pattern string) error {
 		domain, _ := cutWildcard(pattern)
 		return s.addDomain(action, domain, suffix)
 	}
+	if s.draft != nil {
+		return s.draft.addRange(prefix.Masked())
+	}
 	s.addRange(action, prefix.Masked())
 	return nil
 }
@@ -146,6 +153,9 @@ func (s *Set) addDomain(action Action, text string, sc scope) error {
 	domain, ok := parseDomain(text)
 	if !ok {
 		return fmt.Errorf("%q is not a domain, an IP address or a range such as 192.0.2.0/24", text)
+	}
+	if s.draft != nil {
+		return s.draft.addDomain(domain, sc)
 	}
 	if s.domains == nil {
 		s.domains = make(map[digest]domainRule)
@@ -235,7 +245,26 @@ func (s *Set) Find(to dest.Addr) (action Action, found bool) {
 		action, _, found = s.findName(to.Name)
 		return action, found
 	}
-	return s.findAddress(to.IP, 0)
+	action, found = s.findAddress(to.IP, 0)
+	if domestic := s.fallback(); !found && domestic != nil {
+		return domestic.findAddress(to.IP, 0)
+	}
+	return action, found
+}
+
+// ForAddressesOf returns the rules that judge the addresses of a destination which goes direct. It is nil if the
+// user's own rule has settled the matter. A name on the domestic list still meets the user's rules for its addresses.
+func (s *Set) ForAddressesOf(to dest.Addr) *Set {
+	if _, found := s.Find(to); !found {
+		return s
+	}
+	if to.IP.IsValid() {
+		return nil
+	}
+	if _, _, isOwn := s.findOwnName(to.Name); isOwn {
+		return nil
+	}
+	return &Set{Default: Direct, ranges: s.ranges, lengths: s.lengths, guards4: s.guards4, guards6: s.guards6}
 }
 
 // findAddress passes over ranges whose prefixes have fewer bits than least.
@@ -302,8 +331,16 @@ func (s *Set) NamesSite(name string) bool {
 	return found && strings.Contains(cmp.Or(domain, name), ".")
 }
 
-// findName ranks a keyword or a regular expression below a site's domain, and above a top-level one.
 func (s *Set) findName(name string) (action Action, domain string, found bool) {
+	action, domain, found = s.findOwnName(name)
+	if domestic := s.fallback(); !found && domestic != nil {
+		return domestic.findOwnName(name)
+	}
+	return action, domain, found
+}
+
+// findOwnName ranks a keyword or a regular expression below a site's domain, and above a top-level one.
+func (s *Set) findOwnName(name string) (action Action, domain string, found bool) {
 	name = canonical(name)
 	if action, domain, found = s.findDomain(name); name != "" && !strings.Contains(domain, ".") {
 		for _, e := range slices.Backward(s.expressions) {

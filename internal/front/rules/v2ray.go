@@ -85,6 +85,10 @@ func (s *Set) addExpression(action Action, text string) error {
 	if err != nil {
 		return err
 	}
+	if s.draft != nil {
+		s.draft.LeftOut = append(s.draft.LeftOut, text)
+		return nil
+	}
 	s.expressions = append(slices.DeleteFunc(s.expressions, func(e expression) bool { return e.String() == compiled.String() }), expression{compiled, action})
 	return nil
 }

@@ -31,6 +31,8 @@ type AppView struct {
 	On          bool   `json:"on"`
 	SystemProxy bool   `json:"system_proxy"`
 	AtLogin     bool   `json:"at_login"`
+	Domestic    bool   `json:"domestic"`
+	PlainTCP    bool   `json:"plain_tcp"`
 	Language    string `json:"language"`
 	Proxy       string `json:"proxy"` // the proxy port's address
 	// Displaced says that the system's proxy should be this app, and is not.
@@ -61,6 +63,8 @@ type AppChange struct {
 	On          *bool   `json:"on,omitempty"`
 	SystemProxy *bool   `json:"system_proxy,omitempty"`
 	AtLogin     *bool   `json:"at_login,omitempty"`
+	Domestic    *bool   `json:"domestic,omitempty"`
+	PlainTCP    *bool   `json:"plain_tcp,omitempty"`
 	Language    *string `json:"language,omitempty"`
 	Quit        bool    `json:"quit,omitempty"`
 }

@@ -53,7 +53,8 @@ type Server struct {
 	current  func() report.Status
 	password front.Password
 	key      front.Password
-	app      App // nil unless Control has been called
+	app      App      // nil unless Control has been called
+	domestic Domestic // nil unless ShowDomestic has been called
 	mux      http.ServeMux
 	viewed   chan struct{}
 
@@ -114,6 +115,9 @@ func (s *Server) serveTimeline(w http.ResponseWriter, r *http.Request) {
 	s.mu.Unlock()
 	st := s.statusFor(r)
 	timeline := map[string]any{"status": st, "summary": languageOf(r).Describe(st), "samples": samples, "used": used}
+	if s.domestic != nil {
+		timeline["domestic"] = s.domestic.Describe(languageOf(r))
+	}
 	if s.app != nil {
 		view := s.app.View()
 		view.Locked = !s.hasKey(r)

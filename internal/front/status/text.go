@@ -21,24 +21,33 @@ const FetchTimeout = 5 * time.Second
 
 // Fetch asks the client that listens on addr for its status.
 func Fetch(ctx context.Context, addr string, password front.Password) (st report.Status, err error) {
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+addr+Path, nil)
+	resp, err := get(ctx, addr, Path, password, FetchTimeout)
 	if err != nil {
 		return st, err
 	}
-	req.SetBasicAuth("", string(password))
-	// A Transport of its own, to ignore any proxy that the environment names.
-	resp, err := (&http.Client{Timeout: FetchTimeout, Transport: &http.Transport{DisableKeepAlives: true}}).Do(req)
-	if err != nil {
-		return st, fmt.Errorf("no client answers on %s: %w", addr, errors.Unwrap(err))
-	}
 	defer resp.Body.Close()
-	if resp.StatusCode == http.StatusUnauthorized {
-		return st, fmt.Errorf("the client on %s wants its password", addr)
-	}
 	if json.NewDecoder(io.LimitReader(resp.Body, 1<<20)).Decode(&st) != nil || st.State == "" {
 		return st, fmt.Errorf("what listens on %s gave no status (%s)", addr, resp.Status)
 	}
 	return st, nil
+}
+
+func get(ctx context.Context, addr, path string, password front.Password, timeout time.Duration) (*http.Response, error) {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+addr+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	req.SetBasicAuth("", string(password))
+	// A Transport of its own, to ignore any proxy that the environment names.
+	resp, err := (&http.Client{Timeout: timeout, Transport: &http.Transport{DisableKeepAlives: true}}).Do(req)
+	if err != nil {
+		return nil, fmt.Errorf("no client answers on %s: %w", addr, errors.Unwrap(err))
+	}
+	if resp.StatusCode == http.StatusUnauthorized {
+		resp.Body.Close()
+		return nil, fmt.Errorf("the client on %s wants its password", addr)
+	}
+	return resp, nil
 }
 
 // Headline returns the state and its explanation on one line.

@@ -12,6 +12,7 @@ import android.os.Build;
 import android.os.Bundle;
 import android.view.View;
 import android.widget.EditText;
+import android.widget.Switch;
 import android.widget.TextView;
 import java.util.Collections;
 import org.json.JSONObject;
@@ -22,6 +23,7 @@ public final class MainActivity extends Activity implements Core.Listener, View.
 
     private Core core;
     private EditText link;
+    private DomesticViewer viewer;
 
     @Override
     protected void onCreate(Bundle saved) {
@@ -29,7 +31,9 @@ public final class MainActivity extends Activity implements Core.Listener, View.
         core = Core.of(this);
         setContentView(R.layout.screen);
         link = (EditText) findViewById(R.id.link);
-        for (int button : new int[] {R.id.toggle, R.id.paste, R.id.save, R.id.apps, R.id.settings}) {
+        viewer = new DomesticViewer(this);
+        int[] buttons = {R.id.toggle, R.id.domestic, R.id.domestic_show, R.id.paste, R.id.save, R.id.apps, R.id.plain_tcp, R.id.settings};
+        for (int button : buttons) {
             findViewById(button).setOnClickListener(this);
         }
         if (saved == null && (getIntent().getFlags() & Intent.FLAG_ACTIVITY_LAUNCHED_FROM_HISTORY) == 0) {
@@ -82,14 +86,27 @@ public final class MainActivity extends Activity implements Core.Listener, View.
         show(R.id.days, now.optString("days_left"));
         show(R.id.problem, core.problem());
         show(R.id.toggle, core.hasDevice() ? core.label("disconnect") : core.label("connect")).setEnabled(ready || core.hasDevice());
+        showSwitch(R.id.domestic, core.label("domestic"), core.screen().optBoolean("domestic"));
+        show(R.id.domestic_line, now.optString("domestic_line"));
+        show(R.id.domestic_risk, core.label("domestic_risk"));
+        show(R.id.domestic_show, core.label("domestic_show")).setEnabled(core.isUp());
         link.setHint(core.label("link_label"));
         show(R.id.paste, core.label("link_paste"));
         show(R.id.save, core.label("link_save")).setEnabled(core.isUp());
         show(R.id.notice, now.optString("notice"));
         show(R.id.apps, core.label("android_apps")).setEnabled(ready);
+        showSwitch(R.id.plain_tcp, core.label("plain_tcp"), core.screen().optBoolean("plain_tcp"));
+        show(R.id.plain_tcp_why, core.label("plain_tcp_why"));
         show(R.id.settings, core.label("android_always_on"));
         show(R.id.advice, core.label("android_always_on_how"));
         show(R.id.credit, core.label("translated_by_model"));
+        viewer.onCoreChanged();
+    }
+
+    private void showSwitch(int id, String text, boolean on) {
+        Switch view = (Switch) show(id, text);
+        view.setEnabled(core.isUp());
+        view.setChecked(on);
     }
 
     private TextView show(int id, String text) {
@@ -108,6 +125,12 @@ public final class MainActivity extends Activity implements Core.Listener, View.
             startService(new Intent(this, TunnelService.class).setAction(TunnelService.DISCONNECT));
         } else if (id == R.id.toggle) {
             askConsent();
+        } else if (id == R.id.domestic) {
+            core.request("domestic", ((Switch) button).isChecked());
+        } else if (id == R.id.domestic_show) {
+            viewer.ask();
+        } else if (id == R.id.plain_tcp) {
+            core.request("plain_tcp", ((Switch) button).isChecked());
         } else if (id == R.id.paste) {
             paste();
         } else if (id == R.id.save) {

@@ -4,6 +4,8 @@ import { showProxy } from "./advice.js";
 import { request } from "./request.js";
 import { byId, language, speak, text } from "./words.js";
 
+const SWITCHES = ["system_proxy", "at_login", "plain_tcp", "domestic"];
+
 let app; // as last reported
 let busy = false;
 let changed = 0; // when the last change ended; a report that was asked for earlier is stale
@@ -44,13 +46,12 @@ export function showControls(reported, asked) {
   byId("locked").hidden = !app.locked;
   byId("switch").hidden = byId("relink").firstElementChild.hidden = !app.has_link;
   byId("switch").textContent = text(app.on ? "disconnect" : "connect");
-  byId("system_proxy").checked = app.system_proxy;
-  byId("at_login").checked = app.at_login;
+  for (const id of SWITCHES) byId(id).checked = app[id];
   byId("figures").hidden = byId("charts").hidden = !app.on;
 }
 
 byId("switch").addEventListener("click", () => change({ on: !app.on }));
-for (const id of ["system_proxy", "at_login"]) byId(id).addEventListener("change", () => change({ [id]: byId(id).checked }));
+for (const id of SWITCHES) byId(id).addEventListener("change", () => change({ [id]: byId(id).checked }));
 byId("language").addEventListener("change", () => app && !app.locked && change({ language: language.tag }));
 byId("link-form").addEventListener("submit", async (event) => {
   event.preventDefault();

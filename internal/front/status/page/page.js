@@ -135,7 +135,14 @@ function showWarning(status) {
     : text("page_reveal_warning");
 }
 
-function render({ status, summary, used, app }, samples) {
+// The line is empty while the list of domestic sites is off, and missing for a client that keeps none.
+function showDomestic(line) {
+  byId("domestic-list").hidden = line === undefined;
+  byId("domestic-line").textContent = line ?? "";
+  byId("domestic-link").href = `domestic.txt?lang=${language.tag}`;
+}
+
+function render({ status, summary, used, app, domestic }, samples) {
   const now = Date.parse(status.time);
   const first = Math.min(now - SPAN_MS.least, (samples[0]?.time ?? now) - 1e3);
   const span = { from: Math.max(first, now - SPAN_MS.most), to: now };
@@ -145,6 +152,7 @@ function render({ status, summary, used, app }, samples) {
   const highest = (least, points) => Math.max(least, ...points.map(([, value]) => value));
 
   showHeader(app?.displaced ? "displaced" : status.state, summary, deadlines(status, now));
+  showDomestic(domestic);
   showFigures({
     page_down: scaled(down.at(-1)?.[1] ?? 0, "rate"),
     page_up: scaled(up.at(-1)?.[1] ?? 0, "rate"),

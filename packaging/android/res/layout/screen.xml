@@ -22,6 +22,11 @@
             <TextView android:id="@+id/problem" style="@style/Row.Text" android:textColor="#FFC857" />
             <Button android:id="@+id/toggle" style="@style/Row" android:minHeight="72dp" android:textSize="20sp" />
 
+            <Switch android:id="@+id/domestic" style="@style/Row.Switch" android:layout_marginTop="24dp" />
+            <TextView android:id="@+id/domestic_line" style="@style/Row.Text" android:accessibilityLiveRegion="polite" />
+            <TextView android:id="@+id/domestic_risk" style="@style/Row.Text" android:textSize="14sp" />
+            <Button android:id="@+id/domestic_show" style="@style/Row" />
+
             <EditText android:id="@+id/link" style="@style/Row" android:layout_marginTop="32dp"
                 android:imeOptions="flagNoPersonalizedLearning" android:importantForAutofill="no"
                 android:inputType="textUri|textNoSuggestions" android:maxLength="16384" android:textDirection="ltr" />
@@ -30,6 +35,8 @@
             <TextView android:id="@+id/notice" style="@style/Row.Text" android:accessibilityLiveRegion="polite" />
 
             <Button android:id="@+id/apps" style="@style/Row" android:layout_marginTop="32dp" />
+            <Switch android:id="@+id/plain_tcp" style="@style/Row.Switch" />
+            <TextView android:id="@+id/plain_tcp_why" style="@style/Row.Text" android:textSize="14sp" />
             <Button android:id="@+id/settings" style="@style/Row" />
             <TextView android:id="@+id/advice" style="@style/Row.Text" android:textSize="14sp" />
             <TextView android:id="@+id/credit" style="@style/Row.Text" android:textSize="12sp" />

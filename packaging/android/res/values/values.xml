@@ -15,4 +15,9 @@
         <item name="android:textAlignment">viewStart</item>
         <item name="android:textDirection">anyRtl</item>
     </style>
+
+    <style name="Row.Switch">
+        <item name="android:minHeight">48dp</item>
+        <item name="android:textAlignment">viewStart</item>
+    </style>
 </resources>
