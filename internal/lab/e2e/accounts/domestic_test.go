@@ -12,12 +12,16 @@ import (
 	"testing"
 
 	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/lab/testbed"
+	"larchway.example/larchway/internal/lab/testbed/bedtest"
 )
 
 // The exits deny the origin, so a fetch succeeds only if it goes direct.
 func TestALargeDomesticListReachesRunningClientsAndOutlastsTheExits(t *testing.T) {
 	testkit.Slow(t)
-	r := newRig(t)
+	t.Parallel()
+	// A list cannot name loopback, so the hosts need namespaces.
+	r := &rig{T: t, ctx: t.Context(), bed: bedtest.Fleet(t, "clean", testbed.Config{NetworkConfig: testbed.NetworkConfig{Relays: 2}})}
 	origin := r.bed.OriginHost.Addr.String()
 	r.operate("fleet deny --add " + origin)
 	chooser := device{testkit.Must(r.bed.AddClient(r.ctx, "--domestic")), r}
