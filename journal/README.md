@@ -211,6 +211,7 @@ An entry is *current* if no later one overturns its decision or finding. Otherwi
 | [A gateway for stock apps](gateway.md) | A stack for each device, fair turns, and ten times the streams | Current |
 | [A network in one command](setup-in-one-command.md) | One ssh login, a NAT, and firewalls that follow the operator | Current |
 | [Setup on a real systemd](setup-on-a-real-systemd.md) | A firewall that needs a capability, both address families, and two runs at once | Current |
+| [A list of domestic sites](domestic-sites.md) | How it reaches clients, whose rules win, and how wide it may be | Current |
 | [An Android app](an-android-app.md) | A core in a child process, and Java that cannot be run | Current |
 | [A Windows app, and a page in three languages](the-windows-app.md) | Borrowing the system's proxy, and what Wine can show | Current |
 | [Packages for OpenWrt](packages-for-openwrt.md) | One program for each family of processors, and a kill switch with no gaps | Current |
