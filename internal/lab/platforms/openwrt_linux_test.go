@@ -67,6 +67,21 @@ func (r *router) service(action string) {
 	}
 }
 
+// carries sends a download, an upload and a call through the proxy port.
+func (r *router) carries() {
+	ctx, cancel := context.WithTimeout(r.Context(), 5*time.Minute)
+	defer cancel()
+	user := r.User()
+	user.Timeout = 5 * time.Minute
+	testkit.Check(r.T, user.Download(ctx, 2<<20))
+	testkit.Check(r.T, user.Echo(ctx, 256<<10))
+	for user.Stats.Result().Call.DownOnTime == 0 {
+		testkit.Check(r.T, user.Call(ctx, 2*time.Second))
+		testkit.Check(r.T, ctx.Err())
+	}
+	testkit.Check(r.T, user.Stats.Result().Corruption())
+}
+
 // Each processor is the least that its package is meant for. The first and last have no
 // floating-point unit. qemu passes no nftables to the kernel, so these serve only the proxy.
 func TestEachRoutersProgramAtHeavyLoss(t *testing.T) {
@@ -75,18 +90,7 @@ func TestEachRoutersProgramAtHeavyLoss(t *testing.T) {
 			r := unpack(t, "lossy", arch, func(program string) string { return qemu + " " + program })
 			r.configure("option enabled 1\noption tun 0")
 			r.service("start")
-
-			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
-			defer cancel()
-			user := r.User()
-			user.Timeout = 5 * time.Minute
-			testkit.Check(t, user.Download(ctx, 2<<20))
-			testkit.Check(t, user.Echo(ctx, 256<<10))
-			for user.Stats.Result().Call.DownOnTime == 0 {
-				testkit.Check(t, user.Call(ctx, 2*time.Second))
-				testkit.Check(t, ctx.Err())
-			}
-			testkit.Check(t, user.Stats.Result().Corruption())
+			r.carries()
 			t.Log(r.output(r.root+"/client", "status", "--state", r.StateDir))
 			r.service("stop")
 		})
@@ -134,10 +138,10 @@ func TestOnlyAStopLiftsARoutersKillSwitch(t *testing.T) {
 
 func TestARoutersRuleMayBeAnOptionOrAList(t *testing.T) {
 	config := filepath.Join(t.TempDir(), "larchway")
-	testkit.Check(t, os.WriteFile(config, []byte("option enabled 1\noption invite x\nlist direct a.test\nlist direct b.test\noption tunnel c.test"), 0o600))
+	testkit.Check(t, os.WriteFile(config, []byte("option enabled 1\noption invite x\nlist direct a.test\nlist direct b.test\noption tunnel c.test\noption domestic 1\noption plain_tcp 1"), 0o600))
 	script := exec.Command("sh", "testdata/rc.common", "../../../packaging/openwrt/larchway.init", "start")
 	script.Env = append(os.Environ(), "CONFIG="+config, "CLIENT=true")
-	if command, err := script.Output(); !strings.HasSuffix(string(command), "switch\n--direct=a.test\n--direct=b.test\n--tunnel=c.test\n") {
+	if command, err := script.Output(); !strings.HasSuffix(string(command), "switch\n--domestic=true\n--plain-tcp=true\n--direct=a.test\n--direct=b.test\n--tunnel=c.test\n") {
 		t.Errorf("the command is %q, %v", command, err)
 	}
 }
