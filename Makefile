@@ -1,5 +1,6 @@
 # "make" builds ./larchway, "make test" runs the tests, and "make dist" writes
 # archives and Debian packages to dist/. They need Go; dist also needs tar and zip.
+# "make release" builds those, both apps and the routers' packages.
 
 # A tag such as v1.2.3 gives the version; otherwise it is the commit's time and hash.
 VERSION ?= $(or $(patsubst v%,%,$(shell git describe --tags --exact-match --match 'v[0-9]*' 2>/dev/null)), \
