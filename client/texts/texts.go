@@ -1,5 +1,5 @@
 // Package texts is the one catalogue of what the status page and the apps say, in
-// English, Russian and Persian. A language model made the translations.
+// English, Russian, Persian and Simplified Chinese. A language model made the translations.
 //
 // Each language is a JSON file beside this one. In a text, {0} and {1} stand for
 // its arguments. To add a language, add its file and its row in Languages.
@@ -25,7 +25,7 @@ type Language struct {
 }
 
 var languages = sync.OnceValue(func() []*Language {
-	all := []*Language{{Tag: "en"}, {Tag: "ru"}, {Tag: "fa", RTL: true}}
+	all := []*Language{{Tag: "en"}, {Tag: "ru"}, {Tag: "fa", RTL: true}, {Tag: "zh"}}
 	for _, l := range all {
 		text, _ := files.ReadFile(l.Tag + ".json")
 		if err := json.Unmarshal(text, &l.Texts); err != nil {

@@ -24,7 +24,7 @@ func TestEveryLanguageHasEveryTextWithItsArguments(t *testing.T) {
 
 func TestMatch(t *testing.T) {
 	for preferred, want := range map[string]string{
-		"": "en", "de": "en", "fa-IR": "fa", "ru_RU.UTF-8": "ru", "RU": "ru", "far": "en",
+		"": "en", "de": "en", "fa-IR": "fa", "ru_RU.UTF-8": "ru", "RU": "ru", "far": "en", "zh-Hans-CN": "zh", "zh_CN.GB18030": "zh",
 		"uk, ru;q=0.9,en;q=0.8": "ru", "en-US,fa;q=0.5": "en", ",;*": "en",
 	} {
 		if got := Match(preferred).Tag; got != want {
@@ -40,6 +40,7 @@ func TestDescribe(t *testing.T) {
 	}}
 	for tag, want := range map[string]Summary{
 		"en": {"Connected", "The tunnel is working.", st.Warning, "Data left: 12.3 GB of 50 GB", "Days left: 1.5"},
+		"zh": {"已连接", "隧道工作正常。", "你的账户即将到期。", "剩余流量: 12.3 GB（共 50 GB）", "剩余天数: 1.5"},
 		"ru": {"Подключено", "Туннель работает.", "Срок действия аккаунта скоро истечёт.", "Осталось трафика: 12,3 ГБ из 50 ГБ", "Осталось дней: 1,5"},
 	} {
 		if got := Match(tag).Describe(st); got != want {

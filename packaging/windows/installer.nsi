@@ -44,6 +44,7 @@ BrandingText "Larchway ${VERSION}"
 !insertmacro Language English en
 !insertmacro Language Russian ru
 !insertmacro Language Farsi fa
+!insertmacro Language SimpChinese zh
 
 ; RemoveApp ends the app and deletes its program. Even after a crash, that puts the system's proxy back.
 !macro RemoveApp
