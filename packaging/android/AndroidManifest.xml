@@ -11,9 +11,14 @@
     <!-- To list the apps that can be left out of the tunnel, those with no icon too. -->
     <uses-permission android:name="android.permission.QUERY_ALL_PACKAGES" />
 
+    <!-- One app serves phones and televisions. -->
+    <uses-feature android:name="android.hardware.touchscreen" android:required="false" />
+    <uses-feature android:name="android.software.leanback" android:required="false" />
+
     <!-- The link is a secret, so nothing is backed up. The core can be run only once it is extracted. -->
     <application
         android:allowBackup="false"
+        android:banner="@drawable/banner"
         android:extractNativeLibs="true"
         android:icon="@drawable/larch"
         android:label="@string/name"
@@ -28,6 +33,7 @@
             <intent-filter>
                 <action android:name="android.intent.action.MAIN" />
                 <category android:name="android.intent.category.LAUNCHER" />
+                <category android:name="android.intent.category.LEANBACK_LAUNCHER" />
             </intent-filter>
             <intent-filter>
                 <action android:name="android.intent.action.VIEW" />

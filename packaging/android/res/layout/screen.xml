@@ -11,7 +11,7 @@
             android:layout_width="match_parent"
             android:layout_height="wrap_content"
             android:orientation="vertical"
-            android:padding="20dp">
+            android:padding="@dimen/margin">
 
             <TextView android:id="@+id/headline" style="@style/Row.Text" android:accessibilityLiveRegion="polite"
                 android:textColor="?android:attr/textColorPrimary" android:textSize="28sp" />
