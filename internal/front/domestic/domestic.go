@@ -53,7 +53,7 @@ type Follower struct {
 	stop    context.CancelFunc
 	running sync.WaitGroup
 	wake    chan struct{}
-	load    func() // reads the stored list, once
+	loading sync.Once // of the stored list
 
 	mu       sync.Mutex
 	on       bool
@@ -74,7 +74,6 @@ type list struct {
 func Follow(config Config) *Follower {
 	ctx, stop := context.WithCancel(context.Background())
 	f := &Follower{config: config, stop: stop, wake: make(chan struct{}, 1), fetched: make(chan struct{})}
-	f.load = sync.OnceFunc(f.readStored)
 	f.Turn(config.On)
 	f.running.Go(func() { f.run(ctx) })
 	return f
@@ -85,12 +84,13 @@ func (f *Follower) Close() {
 	f.stop()
 	f.running.Wait()
 	f.Turn(false)
+	f.loading.Do(func() {}) // or a late Text could still change the rules, which by then may be another Follower's
 }
 
 // Turn switches the list on or off for new connections.
 func (f *Follower) Turn(on bool) {
 	if on {
-		f.load()
+		f.loading.Do(f.readStored)
 	}
 	f.change(func() { f.on = on })
 	if on {
@@ -261,7 +261,7 @@ func Summary(l *texts.Language, published time.Time, sites *rules.Domestic) stri
 // Text returns the list for a person to read, whether or not it is on: a comment that describes it, and then an
 // entry a line. It asks the exit first, and makes do with the list that it has if that takes long.
 func (f *Follower) Text(ctx context.Context, l *texts.Language) string {
-	f.load()
+	f.loading.Do(f.readStored)
 	f.mu.Lock()
 	fetched := f.fetched
 	f.wanted = true
