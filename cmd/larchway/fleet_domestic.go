@@ -12,8 +12,8 @@ import (
 
 	"larchway.example/larchway/client/texts"
 	"larchway.example/larchway/internal/fleet/authority"
-	"larchway.example/larchway/internal/front/domestic"
 	"larchway.example/larchway/internal/front/rules"
+	"larchway.example/larchway/internal/front/sitelist"
 )
 
 func fleetDomesticCommand() *cobra.Command {
@@ -54,7 +54,7 @@ A file may have any form that the client's --direct-file takes. With no flag, it
 		if len(list.Text) == 0 {
 			fmt.Fprintln(cmd.ErrOrStderr(), "The network has no list of domestic sites.")
 		} else {
-			fmt.Fprintln(cmd.ErrOrStderr(), domestic.Summary(texts.Match(), list.Published(), sites))
+			fmt.Fprintln(cmd.ErrOrStderr(), sitelist.Summary(texts.Match(), list.Published(), sites))
 		}
 		if !changes {
 			_, err = cmd.OutOrStdout().Write(list.Text)

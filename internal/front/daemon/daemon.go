@@ -18,11 +18,11 @@ import (
 	"larchway.example/larchway/internal/dial/uplink"
 	"larchway.example/larchway/internal/front"
 	"larchway.example/larchway/internal/front/core"
-	"larchway.example/larchway/internal/front/domestic"
 	"larchway.example/larchway/internal/front/gateway"
 	"larchway.example/larchway/internal/front/proxy"
 	"larchway.example/larchway/internal/front/routes"
 	"larchway.example/larchway/internal/front/rules"
+	"larchway.example/larchway/internal/front/sitelist"
 	"larchway.example/larchway/internal/front/status"
 )
 
@@ -129,7 +129,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if events != nil {
 		defer events.hurry()
 	}
-	sites := domestic.Follow(domestic.Config{Client: c, StateDir: config.StateDir, Rules: config.Rules, On: config.Domestic, Log: config.Log})
+	sites := sitelist.Follow(sitelist.Config{Client: c, StateDir: config.StateDir, Rules: config.Rules, On: config.Domestic, Log: config.Log})
 	defer sites.Close()
 	shared.Attach(c)
 	network := shared.Network()

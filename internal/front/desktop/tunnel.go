@@ -18,8 +18,8 @@ import (
 	"larchway.example/larchway/internal/front"
 	"larchway.example/larchway/internal/front/core"
 	"larchway.example/larchway/internal/front/daemon"
-	"larchway.example/larchway/internal/front/domestic"
 	"larchway.example/larchway/internal/front/rules"
+	"larchway.example/larchway/internal/front/sitelist"
 	"larchway.example/larchway/internal/pilot/contacts"
 )
 
@@ -41,7 +41,7 @@ type tunnel struct {
 type run struct {
 	*core.Keeper
 	network front.Network
-	sites   *domestic.Follower
+	sites   *sitelist.Follower
 	link    string // the last that the user was told is saved
 }
 
@@ -77,7 +77,7 @@ func (t *tunnel) start() error {
 	go keeper.FinishTrial()
 	shared := core.New(core.Config{Rules: home, Log: log.Default()})
 	shared.Attach(keeper.Client)
-	sites := domestic.Follow(domestic.Config{Client: keeper.Client, StateDir: t.dir, Rules: home, On: t.domestic, Log: log.Default()})
+	sites := sitelist.Follow(sitelist.Config{Client: keeper.Client, StateDir: t.dir, Rules: home, On: t.domestic, Log: log.Default()})
 	t.current.Store(&run{keeper, shared.Network(), sites, link})
 	return nil
 }

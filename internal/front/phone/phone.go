@@ -19,8 +19,8 @@ import (
 	"larchway.example/larchway/client/texts"
 	"larchway.example/larchway/internal/base/statefile"
 	"larchway.example/larchway/internal/front/core"
-	"larchway.example/larchway/internal/front/domestic"
 	"larchway.example/larchway/internal/front/rules"
+	"larchway.example/larchway/internal/front/sitelist"
 )
 
 const (
@@ -52,7 +52,7 @@ type phone struct {
 
 	keeper   *core.Keeper       // not nil while there are both a link and a device
 	serving  *serving           // likewise
-	domestic *domestic.Follower // likewise
+	domestic *sitelist.Follower // likewise
 	shown    []byte
 
 	listing  <-chan string // nil unless the user waits to see that list
@@ -182,7 +182,7 @@ func (p *phone) carry(ctx context.Context) (err error) {
 			return err
 		}
 		go p.keeper.FinishTrial()
-		p.domestic = domestic.Follow(domestic.Config{
+		p.domestic = sitelist.Follow(sitelist.Config{
 			Client: p.keeper.Client, StateDir: p.StateDir, Rules: &p.rules, On: p.choices.Domestic, Changed: p.news.Tell, Log: p.Log,
 		})
 	}

@@ -17,7 +17,7 @@ const (
 	domesticWait = 30 * time.Second
 )
 
-// Domestic is a client's copy of the operator's list of domestic sites, as a domestic.Follower has it.
+// Domestic is a client's copy of the operator's list of domestic sites, as a sitelist.Follower has it.
 type Domestic interface {
 	Describe(*texts.Language) string
 	Text(context.Context, *texts.Language) string

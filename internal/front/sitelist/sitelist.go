@@ -1,6 +1,6 @@
-// Package domestic keeps a client's copy of the operator's list of domestic sites, which go direct if the user
+// Package sitelist keeps a client's copy of the operator's list of domestic sites, which go direct if the user
 // chooses. Nothing is fetched until the user turns the list on or asks to see it. See journal/domestic-sites.md.
-package domestic
+package sitelist
 
 import (
 	"context"

@@ -1,4 +1,4 @@
-package domestic
+package sitelist
 
 import (
 	"context"
