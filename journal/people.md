@@ -52,6 +52,48 @@ These are of 70 users on 32 cores, alternating between 66f486e9 and 1aecd69c, wi
 With 1aecd69c, those whose UDP passed had a p99 of 2.0, 1.2 and 2.5 s, and those with no UDP and no proxy 5.2, 21 and 5.3 s. Those who lost UDP failed 10.3% of their fetches in the first seed, and none in the others.
 Those with no UDP behind a proxy failed 0.3, 38 and 18%, which decided the number.
 
+## The slow fetches, by cause
+
+These are 70 users for 150 s on 32 idle cores, with the builds alternating. The cores were 87 to 88% busy in the worst 10 s of every run, so by the lab's rule none was valid. Each cell has ded8c3e9 and then cfaef0e9,
+which has the first changes for proxies, neighbours and [newcomers](arriving-without-udp.md). A seed fixes the users and their links, and not the relays that a client picks, so one user's luck can decide a figure.
+
+| Seed | 91001 | 91002 | 91003 |
+|---|---|---|---|
+| Fetch p99 over all, s | failed; failed | 6.5; **8.2** | 5.3; 5.3 |
+| Its limit | 0.93 | 1.10 | 0.80 |
+| Failed fetches, % | 1.26; **1.49** | 0.16; **0.66** | 0; **0.21** |
+| Fetch p50, ms | 433; 416 | 417; 406 | 393; 386 |
+| p99 where UDP passes | 1.8; 1.9 | 4.5; 4.3 | 1.9; 1.7 |
+| With no UDP and no proxy | 8.1; 5.9 | 9.6; **failed** | 6.5; 3.6 |
+| With no UDP, behind a proxy | failed; failed | 5.7; 4.4 | 5.4; **10.0** |
+| For those who lose UDP | failed; failed | 8.1; 6.7 | 12.5; **failed** |
+| Breaches of `P4.progress` | 286; 7 | 255; 9 | 186; 0 |
+| Of `P4.abandon` | 0; 1 | 1; 0 | 0; 0 |
+| Of `carriers.healthy` | 1; 1 | 3; 5 | 0; 0 |
+
+So streams stall far less, and the number has not moved. In each run one or two users had all the failures:
+
+- In 91001, two were behind a proxy.
+- In 91002, one with no UDP at 30% loss failed 348 fetches before any carrier lasted. It had failed 85 with the older build.
+- In 91003, one lost UDP beside a neighbour, and failed 113 while it had no carrier.
+
+The report now sorts the fetches that take over twice the limit's p99. These are percentages of all fetches with cfaef0e9, and their sum would have to be under 1.
+
+| Cause | 91001 | 91002 | 91003 |
+|---|---|---|---|
+| The fetch's own floor is as high | 0.25 | 0.20 | 0.18 |
+| No carrier has lasted yet | 1.20 | 1.71 | 1.03 |
+| No carrier, since UDP was blocked | 0.14 | 0.06 | 0.75 |
+| No carrier, since a burn | 0.19 | 0 | 0 |
+| A carrier has just died | 0.53 | 0.28 | 0.17 |
+| tls through a proxy | 2.31 | 0.03 | 0.74 |
+| A neighbour | 0.78 | 1.85 | 0.94 |
+| A policer | 0.01 | 0 | 0.24 |
+| Nothing but the link, on tls | 1.57 | 0.31 | 0.72 |
+| Nothing but the link, on quic | 0.05 | 0.12 | 0.21 |
+
+The start alone is over 1% in every run. While a newcomer with no UDP must first try quic, and half of its dials freeze, the target of twice the limit is out of reach however well the rest is sent.
+
 ## Testing it from outside
 
 | What was tried | Result |
