@@ -40,6 +40,22 @@ When UDP is blocked for all users at once, the fleet finds their relays blocked 
 
 **Tests.** `TestAYoungClientWhoseRelaysAreBurnedDialsOneThatTheFleetVouchesFor` and `TestALoneClientSpendsOneDialOnItsBurnedRelays` fail without the fix.
 
+## A fourth fault, on a link with little loss
+
+All of that was measured at 30% loss, where quic has the first dial. With `--profile clean,freeze=50%,loss=3%`, a lone client still stood far longer than in 66f486e9. Once a carrier came up elsewhere, it forgot that a silent relay had ignored TCP, and went back to the others.
+An answer over TCP after such a silence now ends the suspicion of UDP. These are stalls in seconds, as the mean and then the median, over 200 seeds and 100 for 66f486e9.
+
+| | `blocked` | `udp-blocked` |
+|---|---|---|
+| 66f486e9 | 3.0; 2.2 | 50; 36 |
+| ded8c3e9 | 31; 32 | 6.6; 2.5 |
+| With the changes above | 21; 22 | 6.9; 2.5 |
+| **And this one** | 10.6; 5.3 | 6.9; 2.5 |
+
+At 10% loss it takes `blocked` from 26 to 15, and `udp-blocked` from 10.4 to 11.5. What is left is the first dial, which a client with no advice must stake on one of the two causes.
+
+We did not run the full storm again. One of 600 sessions was too small to show the fault, since no session lost all its carriers with either build.
+
 ## Healthy carriers that were closed
 
 The storm on `field` also broke `carriers.kept` more often than before, and we had blamed the thinner probing of a late link. The cause was the same turn to TCP. A fade silences all carriers together too,

@@ -46,10 +46,9 @@ func TestALoneClientSpendsOneDialOnItsBurnedRelays(t *testing.T) {
 	for seed := range uint64(6) {
 		score := must(Row{Name: "storm", network: "clean,freeze=50%", play: func(r *trial) {
 			r.warm(settled)
-			burned, wasted, back := r.inUse(), 0, false
+			burned, wasted := r.inUse(), 0
 			r.onEvent = func(e report.Event) {
-				back = back || e.Name == report.CarrierUp
-				if e.Name == report.Dial && !back && slices.Contains(burned, netip.MustParseAddrPort(e.Relay)) {
+				if e.Name == report.Dial && slices.Contains(burned, netip.MustParseAddrPort(e.Relay)) {
 					wasted++
 				}
 			}
@@ -110,4 +109,21 @@ func TestABurnedTLSCarrierGivesUpItsPlaceBeforeItIsBlamed(t *testing.T) {
 		}
 	}}.Try(1, false, Options{}))
 	testkit.Check(t, errors.Join(score.Broken...))
+}
+
+// A dial over TCP mostly has no room to repeat its SYN, and a client in its first minute has one such dial or none.
+func TestAYoungClientThatLosesUDPOnALossyLinkFailsNoFetch(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	testkit.KnownIssue(t, testkit.MissedGoal, "where flows freeze, a client that loses UDP in about its first minute can stand for over 30 s")
+	stood := 0
+	for seed := range uint64(60) {
+		play := browse(early, 30*second, inject("set block-udp=true"))
+		score := must(Row{Name: "lost-udp", network: "clean,freeze=50%,loss=10%", play: play}.Try(seed+1, false, Options{}))
+		testkit.Check(t, errors.Join(score.Broken...))
+		if slices.Max(score.Samples[Stall]) > 30 {
+			stood++
+		}
+	}
+	testkit.Ceiling(t, "the number of clients in 60 that stood for over 30 s", stood, 0, 30)
 }

@@ -218,6 +218,8 @@ func (h *History) Answered(now Time, c *pool.Carrier) {
 	}
 	if h.everUp && !overUDP(c.Kind) && slices.ContainsFunc(h.tries, contrasts) {
 		h.udp.state = udpLost
+	} else if h.udp.state == udpSilent && slices.ContainsFunc(h.tries, func(t try) bool { return t.refuge && t.stage == ways.Answer }) {
+		h.udp.state = udpWorks // TCP passes, but not to the silent relays, so it is they that are blocked
 	}
 	// One answer says that this is no outage, however its handshake ends. More that
 	// lead nowhere come from something nearer, such as a transparent proxy.
