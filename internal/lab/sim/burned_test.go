@@ -127,3 +127,20 @@ func TestAYoungClientThatLosesUDPOnALossyLinkFailsNoFetch(t *testing.T) {
 	}
 	testkit.Ceiling(t, "the number of clients in 60 that stood for over 30 s", stood, 0, 30)
 }
+
+// With no advice, its first dial goes over TCP to one of those relays, in case it is UDP that is blocked.
+func TestALoneClientWhoseRelaysAreBurnedIsSoonBackWhereFlowsFreeze(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	testkit.KnownIssue(t, testkit.MissedGoal, "where flows freeze, a client with no advice takes a block of all its relays for one of UDP")
+	stood := 0
+	for seed := range uint64(60) {
+		play := browse(settled, 30*second, burnInUse(0))
+		score := must(Row{Name: "burned", network: "clean,freeze=50%,loss=3%", play: play}.Try(seed+1, false, Options{}))
+		testkit.Check(t, errors.Join(score.Broken...))
+		if slices.Max(score.Samples[Stall]) > 10 {
+			stood++
+		}
+	}
+	testkit.Ceiling(t, "the number of clients in 60 that stood for over 10 s", stood, 4, 28)
+}
