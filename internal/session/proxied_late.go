@@ -9,7 +9,7 @@ import "time"
 const (
 	// A short flight is late once it has had no turn for lateRounds, or leastLate if that is longer.
 	lateRounds, leastLate = 1.5, 300 * time.Millisecond
-	// The paths are overloaded while some have been late for all of overloadAfter, and for overloadFor more.
+	// The paths are overloaded while one has been late for overloadAfter, and for overloadFor more.
 	overloadAfter, overloadFor = 1500 * time.Millisecond, time.Second
 	// A stream's next flight is then late too, if it comes within lateMemory. Its user has waited already.
 	lateMemory = 3 * time.Second
@@ -20,10 +20,10 @@ const (
 	trickleAfter, trickleSize, trickleShare = 1200 * time.Millisecond, 4, 5
 )
 
-// A lateLine holds the short flights that have stepped aside, newest first. They count as queued in the schedule.
+// A lateLine holds the short flights that have stepped aside, oldest first. They count as queued in the schedule.
 type lateLine struct {
 	classQueue
-	emptyAt, overloadedTo Time
+	overloadedTo Time
 }
 
 // overloaded reports that more short flights come than the proxied paths can take. Datagrams then yield to them.
@@ -73,19 +73,17 @@ func (s *Session) nextProxied() (next *Stream, late bool) {
 	timely, line := &s.turns.classes[0], &s.pipes.proxy.late
 	for next = timely.firstShort(); next != nil && next.isLate(); next = timely.firstShort() {
 		timely.pop(next.place.user)
-		line.pushFirst(next)
+		line.push(next)
 	}
-	newest := line.firstShort()
-	if newest == nil {
-		line.emptyAt = s.now
-	} else if s.now > line.emptyAt+overloadAfter {
+	oldest := line.firstShort()
+	if oldest != nil && s.now > oldest.place.since+overloadAfter {
 		line.overloadedTo = s.now + overloadFor
 	}
 	switch {
 	case next != nil:
 		return next, false
-	case newest != nil:
-		return newest, true
+	case oldest != nil:
+		return oldest, true
 	}
 	return s.turns.peek(), false
 }

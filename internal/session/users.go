@@ -55,16 +55,6 @@ func (q *classQueue) push(st *Stream) {
 	q.n++
 }
 
-// pushFirst puts a stream at the front of its user's line.
-func (q *classQueue) pushFirst(st *Stream) {
-	q.push(st)
-	line := &q.lines[st.place.user]
-	for i := line.Len() - 1; i > 0; i-- {
-		*line.At(i) = *line.At(i - 1)
-	}
-	*line.At(0) = st
-}
-
 // front returns the stream whose turn it is. The queue must not be empty.
 func (q *classQueue) front() *Stream { return *q.lines[*q.order.At(0)].At(0) }
 
