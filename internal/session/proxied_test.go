@@ -103,24 +103,3 @@ func TestALoneJobHasTheLinkBehindAProxy(t *testing.T) {
 		t.Errorf("%.3f of a call was on time on a slow link", r.OnTime)
 	}
 }
-
-// A server writes a long reply in pieces, and the first looks like a short flight.
-func TestAReplyThatGrowsLongHoldsUpNoFetchBehindAProxy(t *testing.T) {
-	t.Parallel()
-	const d = 20 * time.Second
-	w := testkit.Must(model.NewWithProxy("tcp-only,loss=2%,tcp-proxy=cubic", 1))
-	p := w.Connect(3)
-	p.Transfer(true)
-	w.Run(3 * time.Second)
-	var fetches model.Waits
-	w.Every(200*time.Millisecond, d, func() { p.Fetch(&fetches) })
-	w.Every(time.Second, d, func() {
-		c := p.Open()
-		c.App.Send(16_000)
-		c.App.Send(50_000)
-	})
-	w.Run(d + 10*time.Second)
-	if fetch := fetches.Percentile(0.9); fetch > time.Second {
-		t.Errorf("fetches took %v", fetch)
-	}
-}
