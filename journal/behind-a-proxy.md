@@ -113,7 +113,30 @@ Each row changes one thing, in the design as it then stood. The first rows are o
 
 ### With real packets
 
-RESULTS
+Each row is ten users of `people` who have no UDP and a proxy, with the censor, on four cores. "Before" is ded8c3e9, and "after" also has the pilot's earlier spares. Both ran at once, and the cores were 87% and 95% busy in the worst 10 s, so neither run is valid by the lab's rule.
+
+| Seed; length | Build | Fetch p50, s | Over 2 s, % | Over 5 s, % | Failed, % | Breaches of P4 |
+|---|---|---|---|---|---|---|
+| 21; 60 s | Before | 1.82 | 48 | 30 | 6.7 | 0 |
+| | After, but for the last two changes | 0.96 | 30 | 18 | 2.3 | 0 |
+| 31; 150 s | Before | 1.46 | 43 | 31 | 10.7 | 13 |
+| | After | 1.02 | 25 | 14 | 1.6 | 0 |
+
+Seed 7 has six users in twenty who are behind CUBIC and beside a BBR download. There the first commit of this design moved failures only from 16% to 13%, and breaches from 479 to 76. A later run of its first ten users had no breach, and 14% failed.
+
+Long transfers pay for it. In seed 31, downloads behind BBR fell by 15 to 38%. One user at 6.6% loss failed all its pages, where it had failed 82%, and another behind CUBIC failed 13 of 18 in place of 5.
+
+| Box, two runs of 35 s | Fetch p50; p99, ms | The fourth release |
+|---|---|---|
+| A strict check, 10% loss | 451; 1,459 | 574; 1,672 |
+| A strict check, 30% | 3,434; 8,019, with stalls of 5.5 and 7.4 s | 4,697; 16,471, with stalls of 5.2 and 5.7 s |
+| A reassembler, 3% | 444; 4,083 | 1,536; 6,690 |
+
+By itself, the client's use of this sender behind the strict check took the median from 578 to 437 ms at 10% loss, from 3,993 to 1,392 at 20%, and from 4,893 to 3,980 at 30%.
+Behind a reassembler it took it from 1,960 to 1,328 ms at 10%, and made p99 worse at 3%: 1,281 ms against 813. Each of those is one run.
+
+Serving the late flights newest first is kept as the commit "Serve late short flights newest first behind a proxy". For nine far users behind CUBIC it cut the fetches over 5 s from 28% to 23%, but 12.7% failed in place of 4.3%.
+The comparison is rough, since the users did not have as many carriers in both runs.
 
 ### What gained nothing
 
