@@ -82,7 +82,7 @@ func (s *server) findQuickly(c *call) (any, error) {
 	}
 	r, text := s.service.Registrar(), strings.TrimSpace(q.get("search"))
 	out := found{page: page{Users: []*User{}}, Partial: !s.awaitIndex()}
-	matches, total := s.index.newest(strings.ToLower(text), maxFound)
+	matches, total := s.index.newest(fold(text), maxFound)
 	if named, err := find(r, text); err == nil {
 		matches = slices.DeleteFunc(matches, func(m match) bool { return m.id == named.ID })
 		matches = slices.Insert(matches[:min(len(matches), maxFound-1)], 0, match{id: named.ID})

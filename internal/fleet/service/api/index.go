@@ -25,8 +25,8 @@ type indexed struct {
 	text    string
 }
 
-// searchable returns the text in which a search, in small letters, is looked for.
-func searchable(name, note string) string { return strings.ToLower(name + "\n" + note) }
+// searchable returns the text in which a search is looked for, once that is folded too.
+func searchable(name, note string) string { return fold(name + "\n" + note) }
 
 func (x *index) clear() {
 	x.mu.Lock()

@@ -82,7 +82,7 @@ func (o order) compare(a, b match) int {
 }
 
 func (q query) filter(o order) (filter, error) {
-	f := filter{names: q["username"], owners: q["admin"], text: strings.ToLower(q.get("search"))}
+	f := filter{names: q["username"], owners: q["admin"], text: fold(q.get("search"))}
 	if q["status"] != nil {
 		f.statuses = []string{q.get("status")}
 		if !slices.Contains(statuses, f.statuses[0]) {

@@ -17,7 +17,7 @@ import (
 // A filter picks accounts. A field that is empty lets all pass.
 type filter struct {
 	names, owners, statuses []string
-	text                    string // in small letters
+	text                    string // folded
 	expiry                  *span
 
 	keepsTerms, keepsUse bool // in each match

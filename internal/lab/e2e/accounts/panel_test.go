@@ -266,6 +266,20 @@ func TestASearchFollowsEveryChange(t *testing.T) {
 	r.finds("", 2001, "bob")
 }
 
+func TestASearchFindsWhatAnotherKeyboardHasTyped(t *testing.T) {
+	r := newRig(t)
+	r.serve(r.bed.Net)
+	r.ok("POST /api/user", shop.Fields{"username": "کیان", "note": "۰۹۱۲۳۴۵ مهدی\u200cپور +44 7700 ΟΔΟΣ Пётр Jose\u0301 微信ＡＢ１"})
+	r.ok("POST /api/user", shop.Fields{"username": "other"})
+	for _, typed := range []string{"كيان", "0912345", "٠٩١٢", "مهدیپور", "\u202a+44 7700\u202c", "οδος", "петр", "josé", "微信ab1"} {
+		r.finds(typed, 1, "کیان")
+		if listed := get[findings](r, "/api/users?search="+url.QueryEscape(typed)); listed.Total != 1 {
+			t.Errorf("the list has %d for %q", listed.Total, typed)
+		}
+	}
+	r.finds("0913", 0)
+}
+
 func TestASearchFollowsAnotherInstance(t *testing.T) {
 	testkit.Slow(t)
 	postgresPrograms(t)
