@@ -17,8 +17,11 @@ var errMayBeShutOut = errors.New("its firewall may not admit this computer's add
 // explain adds what the folder knows to the error of a call to an exit.
 func explain(exit *authority.Node, err error) error {
 	unheard := errors.Is(err, directory.ErrNoAnswer) || errors.Is(err, sockerr.ConnRefused)
-	if !unheard || exit.Settings == nil {
+	if !unheard {
 		return err
+	}
+	if exit.Settings == nil { // a monitor and the accounts service do not have them
+		return fmt.Errorf("%w; %w, if it has an operator-from", err, errMayBeShutOut)
 	}
 	admitted := firewall.Operators(exit.Settings)
 	if admitted == nil {

@@ -38,3 +38,16 @@ func TestAnExitThatMayHaveShutTheOperatorOutIsNotCalledDown(t *testing.T) {
 		}
 	}
 }
+
+func TestAnObserverCallsAnExitDownOnlyOnAnothersWord(t *testing.T) {
+	exits := nodesOf([]*fleet.Record{{Exit: &fleet.Exit{ID: 1}}, {Exit: &fleet.Exit{ID: 2}}}, nil)
+	o := &Operator{exits: exits}
+	for _, err := range []error{directory.ErrNoAnswer, sockerr.ConnRefused} {
+		for want, otherErr := range map[string]error{HealthUnknown: err, HealthDown: nil} {
+			got := o.exitState(0, make([]directory.Status, 2), []error{explain(exits[0], err), otherErr})
+			if got.Health != want || !strings.Contains(got.Error, "operator-from") {
+				t.Errorf("with %v from the other, it is %s, with %q", otherErr, got.Health, got.Error)
+			}
+		}
+	}
+}

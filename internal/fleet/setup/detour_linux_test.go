@@ -36,6 +36,11 @@ func TestCommandsOutlastAChangeOfTheOperatorsAddress(t *testing.T) {
 	if status := w.operate("fleet", "status"); strings.Count(status, " ok ") < 6 || strings.Contains(status, "does not answer") {
 		t.Errorf("the status is\n%s", status)
 	}
+	monitor := filepath.Join(w.folder, "monitor.json")
+	w.operate("fleet", "monitor", "--out", monitor)
+	if status, _, _ := w.run(bedtest.Binary(t), "fleet", "status", monitor); strings.Contains(status, " down ") || !strings.Contains(status, "this computer's address") {
+		t.Errorf("to a monitor, the status is\n%s", status)
+	}
 	w.connect(w.operate("user", "add", "--name", "bob", "--expires", "1d"))
 	w.fetch()
 	if shown := w.operate("user", "show", "--name", "bob"); !strings.Contains(shown, "connected since") {
