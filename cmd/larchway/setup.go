@@ -122,8 +122,9 @@ func (r *setupRun) run(cmd *cobra.Command, args []string) (err error) {
 		if r.accountsOnly {
 			return r.runAccountsOnly(cmd, program)
 		}
-		cmd.SetContext(r.server.WithLogin(cmd.Context()))
-		takeDetour(cmd, setup.Detour{}) // it has a login already, and its checks must see what the firewall admits
+		if err := r.chooseWay(cmd); err != nil {
+			return err
+		}
 		if err := r.start(cmd, program); err != nil {
 			return err
 		}
@@ -206,6 +207,23 @@ func (r *setupRun) makeFolder(cmd *cobra.Command) error {
 		return fmt.Errorf("the server has nodes already, and %s holds no network. Give their network's folder with --net, or stop them and empty /etc/larchway", r.net)
 	}
 	return r.call(cmd, initCommand())
+}
+
+// chooseWay calls a server's own exits through the login that this has. For a server with none, it may need another's.
+func (r *setupRun) chooseWay(cmd *cobra.Command) error {
+	var detour setup.Detour
+	err := inFolder(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
+		here, err := r.server.Nodes(a)
+		if !slices.ContainsFunc(here, func(n *authority.Node) bool { return n.Role == fleet.RoleExit }) {
+			detour = findDetour(cmd, a)
+		}
+		return err
+	})
+	if err == nil {
+		takeDetour(cmd, detour)
+		cmd.SetContext(r.server.WithLogin(cmd.Context()))
+	}
+	return err
 }
 
 // start returns once the server's nodes serve, and the exits know all that the folder does.

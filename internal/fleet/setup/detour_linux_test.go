@@ -77,3 +77,19 @@ func TestCommandsOutlastAChangeOfTheOperatorsAddress(t *testing.T) {
 		t.Error("it does not name the damaged file")
 	}
 }
+
+func TestAServerCanBeAddedFromANewAddress(t *testing.T) {
+	for _, flags := range []string{"", "--relay-only"} {
+		t.Run(flags, func(t *testing.T) {
+			w := newWorld(t)
+			w.addServer(1, false)
+			w.addServer(2, false)
+			w.setUp("ada@" + first)
+			w.moveHome()
+			if _, said := w.setUp(flags + " ada@" + second); strings.Count(said, "tries ssh") != 1 || strings.Contains(said, "Warning") {
+				t.Error("it warns, or does not take one login")
+			}
+			testkit.Eventually(t, "the exits to admit the new address", func() bool { return w.statusSays() == "" })
+		})
+	}
+}
