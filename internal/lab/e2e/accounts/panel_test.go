@@ -157,6 +157,28 @@ func TestAnOperatorRunsAnAccountFromAPhone(t *testing.T) {
 	d.await("sessionStorage.length + localStorage.length + document.cookie.length === 0 && document.title === 'Larchway'")
 }
 
+func TestThePanelSaysHowFarAChangeGoes(t *testing.T) {
+	testkit.Slow(t)
+	chromiumProgram(t)
+	r := newRig(t)
+	r.serve(r.bed.Net)
+	r.ok("POST /api/user", shop.Fields{"username": "ada", "data_limit": 1_000_000_000, "data_limit_reset_strategy": "month"})
+	d := r.openDesk()
+	d.logIn(r.Token)
+	d.click(".rows a", 1)
+	d.shows("GB to add to every month")
+	d.fill("[name=gigabytes]", "2")
+	d.click("#extend button", 1)
+	d.shows("Added 2 GB to every month.", "of 3 GB this month")
+
+	d.losing.Store(true)
+	d.click("#suspend", 1)
+	d.shows("may have been made. Press Suspend again")
+	d.losing.Store(false)
+	d.click("#suspend", 1)
+	d.await("document.querySelector('h1').innerText.endsWith('suspended')")
+}
+
 func TestThePanelShowsTheFleetEvenWithNoExit(t *testing.T) {
 	testkit.Slow(t)
 	chromiumProgram(t)

@@ -47,8 +47,17 @@ function showTerms(view, user) {
     "Sold by": user.admin?.username ?? "",
     Note: user.note,
   });
+  one(view, "#addition", HTMLElement).textContent = `GB to add${recurrenceOf(user)}`;
   one(view, "#suspend", HTMLButtonElement).disabled = user.status === "disabled";
   one(view, "#resume", HTMLButtonElement).disabled = user.status !== "disabled";
+}
+
+/**
+ * An addition raises the quota, so where that returns each month, the addition does too.
+ * @param {User} user
+ */
+function recurrenceOf(user) {
+  return user.data_limit_reset_strategy === "month" ? " to every month" : "";
 }
 
 /**
@@ -63,9 +72,10 @@ function offerExtension(view, path) {
     if (!amounts.seconds && !amounts.bytes) throw new Refusal("Give the days or the data to add.");
     return newChange("POST", `${path}/extend`, amounts);
   };
-  submitOnce(form, path, extension, (user, { days, gigabytes }) => {
-    showTerms(view, /** @type {User} */ (user));
-    const added = [days && counted(Number(days), "day"), gigabytes && `${gigabytes} GB`];
+  submitOnce(form, path, extension, (answer, { days, gigabytes }) => {
+    const user = /** @type {User} */ (answer);
+    showTerms(view, user);
+    const added = [days && counted(Number(days), "day"), gigabytes && `${gigabytes} GB${recurrenceOf(user)}`];
     say(form, `Added ${added.filter(Boolean).join(" and ")}.`);
   });
 }
@@ -87,7 +97,8 @@ function offerStatus(view, path, selector, status) {
       say(part, "");
     } catch (error) {
       button.disabled = false;
-      say(part, error);
+      const isOpen = error instanceof Error && !(error instanceof Refusal);
+      say(part, isOpen ? new Error(`${error.message} This change may have been made. Press ${button.textContent} again to be sure.`) : error);
     }
   });
 }
