@@ -23,7 +23,7 @@ and holds the command's standard error meanwhile. The command now kills it, and 
 
 The test has two servers with a real sshd, in namespaces. After the change of address it adds, shows and revokes an account, loses the first server, and retires that as seized.
 
-**What a tester found.** Twenty commands worked from a new address, each with one login, in 0.3 to 0.4 s. Two things did not.
+**What a tester found.** Fifteen commands worked from a new address, each with one login, in 0.3 to 0.4 s. Two things did not.
 
 - `setup` for a further server failed, since it used only its own login, and that server had no exits yet. A blocked relay is replaced in just that way. It now takes the way through ssh unless the server has exits.
 - A monitor's file showed healthy exits as `down`, and the panel and the metrics use the same code. None of them has the exits' settings, which were the only sign that a firewall might be the cause.

@@ -67,3 +67,25 @@ The figures are those of `fleet status`, so nodes needed no change. A node's fin
 A real Prometheus 2.42 scraped the service beside those 1.5 million accounts. It ran all 16 of the dashboard's queries, and alerted when the service was stopped, and when a relay was. Grafana was not run.
 
 A delegated key could not read the nodes' names, so every node would have been `exit:4021`. A node's row now repeats its name under the key of details, and a new delegated key has a list for older nodes.
+
+## Tried from the manual
+
+Somebody who had not written it used the panel in Chromium at a width of 320 pixels, on two exits, two relays and a service with a delegated key. Each is one run, and each change was compared with `user show` or `user list`.
+
+| Trial | Outcome |
+|---|---|
+| Names in Persian, Chinese and Greek, 64 wide letters, and markup in a note | They stayed text, and no view grew wider. |
+| 23 searches | **Five that should have found an account did not.** They had Latin digits for Persian ones, Arabic's yeh and kaf, no joiner, a final sigma, and plain letters for full-width ones. Both sides are now folded. `STRASSE` still misses `Straße`. |
+| Two tabs submit twice each at once; Enter twice; an extension in a stale tab after a suspension | Each counted once, and the suspension held. |
+| Data is added to an account from `user add --quota` | **The panel said "Added 1 GB", and every later month had it too.** It now says so, before and after. |
+| An extension while the service is dead; while both exits are paused, and the service then loses its database | The repeat made each once. |
+| An extension while both exits are dead | It was not made, and the form kept it. A repeat 4 s after their start was still told to wait. |
+| A suspension that gets no clear answer | **Nothing said that it might hold.** It now does. |
+| An account on hold is suspended and resumed | It was still on hold. The panel cannot add days to it. |
+| The QR code, read from a screenshot by another program | It had the link. |
+| Another origin posts, frames the panel, and opens it to read the token; 200 wrong tokens at once | All failed. The 200 took 1.2 s together, so the delay slows no guesser, and only the token's length counts. |
+| Four clients behind the middlebox, which burns one relay and freezes UDP to another | After 50 s the panel, `fleet status` and the metrics all had `burned` with its network, and `tls-only`. One survey showed the relay at its spare address and still `burned`, and 3 s later it was `ok`. |
+| Prometheus with the shipped files; a key of 10 days, a dead relay, and then no exit | `LarchwayKeyExpires`, `LarchwayNodeDown` and `LarchwayNoExitAnswers` fired. |
+| A name is revoked and given out again while its page is open | The extension went to the new account, since the API goes by names. |
+
+[The way through ssh](a-new-home-address.md) has the rest.
