@@ -121,7 +121,7 @@ func TestHandshakesAreSmall(t *testing.T) {
 			lean    bool
 			padding carrier.Padding
 			limit   uint64
-		}{{true, carrier.DefaultPadding, 3500}, {false, 0, 8000}, {false, carrier.DefaultPadding, 10_000}} {
+		}{{true, carrier.DefaultPadding, 3500}, {false, 0, 8000}, {false, carrier.DefaultPadding, 9000}} {
 			lean, limit := c.lean, c.limit
 			to := target(startRelay(t, func(config *Config) { config.Padding = c.padding }).Addr(), kind)
 			to.Padding = c.padding

@@ -2,6 +2,7 @@ package endpoint
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -61,7 +62,7 @@ func TestARelayProbesThePathAndSendsBareAcknowledgements(t *testing.T) {
 func TestFirstDatagramsDifferFromOneCarrierToTheNext(t *testing.T) {
 	const carriers, first = 120, 6 // the later places are mostly acknowledgements
 	relay := startRelay(t)
-	var seen [2][first]map[int]bool // by direction and place, to the nearest 100 bytes
+	var seen [2][first]map[int]int // by direction and place, to the nearest 100 bytes
 	for range carriers {
 		p := newPath(t, relay.Addr(), 0, nil)
 		c := dial(t, p.target(), carrier.Options{Early: true})
@@ -72,16 +73,16 @@ func TestFirstDatagramsDifferFromOneCarrierToTheNext(t *testing.T) {
 			for way, datagrams := range [][][]byte{p.up, p.down} {
 				for place, size := range sizesOf(datagrams, false)[:first] {
 					if seen[way][place] == nil {
-						seen[way][place] = map[int]bool{}
+						seen[way][place] = map[int]int{}
 					}
-					seen[way][place][size/100] = true
+					seen[way][place][size/100]++
 				}
 			}
 		})
 	}
 	const ofTheRelaysStack = 3
 	for _, sizes := range slices.Concat(seen[0][:], seen[1][ofTheRelaysStack:]) {
-		if len(sizes) < 3 {
+		if len(sizes) < 3 || slices.Max(slices.Collect(maps.Values(sizes))) > carriers*9/10 {
 			t.Errorf("a place has only the sizes %v", sizes)
 		}
 	}

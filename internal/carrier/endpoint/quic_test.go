@@ -133,7 +133,7 @@ func TestPacketsFitThePathAndLookLikeQUIC(t *testing.T) {
 			// A relay's disguise has a few longer ones over IPv4, with which no message may be lost.
 			p := newPath(t, relay.Addr(), 0, func(_ bool, packet []byte) bool { return len(packet) > largest })
 			c := dial(t, p.target(), carrier.Options{})
-			for range 10 {
+			for range 30 { // enough to draw a probe
 				c.echo(t, strings.Repeat("x", carrier.MaxPayload))
 			}
 			const repeats = 50
@@ -142,11 +142,18 @@ func TestPacketsFitThePathAndLookLikeQUIC(t *testing.T) {
 			}
 			p.mu.Lock()
 			defer p.mu.Unlock()
+			// They are the handshake's, and Caddy's probes, each once.
+			const wideFlight = 1280
+			probes := map[int]bool{1366: true, 1409: true, 1430: true}
 			for i, packet := range slices.Concat(p.up, p.down) {
-				mustFit := i < len(p.up) || relay.Addr().Addr().Is6()
-				if len(packet) > largest && mustFit || packet[0]&0x40 == 0 {
-					t.Errorf("a packet of %d bytes starts with %#x", len(packet), packet[0])
+				size, isOfHandshake := len(packet), packet[0]&0x80 != 0
+				mayBeLong := i >= len(p.up) && relay.Addr().Addr().Is4() && (isOfHandshake && size <= wideFlight || probes[size])
+				if delete(probes, size); size > largest && !mayBeLong || packet[0]&0x40 == 0 {
+					t.Errorf("a packet of %d bytes starts with %#x", size, packet[0])
 				}
+			}
+			if relay.Addr().Addr().Is4() && len(probes) == 3 {
+				t.Error("no probe was lost")
 			}
 			for _, packets := range [][][]byte{p.up, p.down} {
 				flags := map[byte]bool{}
