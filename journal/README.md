@@ -694,6 +694,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [A review of the changed tests of `--tun` and of cut streams](review-of-changed-device-tests.md)
 - [A fourth reading of changed tests](a-fourth-reading-of-changed-tests.md)
 - [A fifth reading of changed tests](a-fifth-reading-of-changed-tests.md)
+- [A sixth reading of changed tests](a-sixth-reading-of-changed-tests.md)
 - [A reading of two changed tests of uplinks](a-reading-of-two-uplink-tests.md)
 - [Checking phones without UDP, and a reading of changed tests](checking-phones-without-udp.md)
 - [An outage's dials went to an uplink that was dead](bugs/dials-on-a-dead-uplink.md)
