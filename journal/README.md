@@ -102,6 +102,7 @@ An entry is *current* if no later one overturns its decision or finding. Otherwi
 | [tls on a longer route](tls-on-a-longer-route.md) | Telling a new route from a queue, and faults on other untried links | Replaced by [tls beside a neighbour](tls-beside-a-neighbour.md) |
 | [tls beside a neighbour](tls-beside-a-neighbour.md) | Competing without running away, and why the session's controller cannot own tls | Partly replaced by [One controller for TCP](one-controller-for-tcp.md) |
 | [One controller for TCP](one-controller-for-tcp.md) | A relay reports its segments' fates, and the exit paces every carrier | Current |
+| [Phones on real links](phones-on-real-links.md) | Why fades, policers and neighbours cost more over tls than over UDP | Current |
 | [A relay that lies](a-relay-that-lies.md) | Its reports are checked against receipts and the other relays | Current |
 | [Behind a proxy](behind-a-proxy.md) | Spending a stock TCP's window on short flights | Current |
 | [tls through a small bucket](tls-through-a-small-bucket.md) | Telling a policer's drops from a link's loss, by where in a burst they fall | Current |

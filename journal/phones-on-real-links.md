@@ -39,6 +39,32 @@ Each row was measured on top of those above it in its group. Figures are from th
 The tests of [a lying relay](a-relay-that-lies.md) failed more than once on the way, and showed that it could still do harm. One that hid every queue kept within their limits for 7 seeds of 12.
 It now does for all 12, since a relay cannot claim more arrivals than it was given, and a path falls behind only once a receipt agrees.
 
+## With real packets
+
+Each cell pools two runs of 30 s, with timers 3 ms late at p99. It has fetch p99 and page p95 in ms, and the download in Mbit/s. No byte was wrong.
+
+| No UDP | The fourth release | Now | Target |
+|---|---|---|---|
+| Beside BBR, 2% loss, 100 ms of queue | 2,796; 8,023; 1.3 | 1,810; 4,608; 2.2, with 31% of the link | Pages in 4,000, with 40% |
+| 4 Mbit/s for each flow | 260; 5,344; 1.5 | 306; 3,130; 2.7 | |
+| Beside CUBIC | 8,281; 10,876; 2.4 | 1,768; 3,630; 3.4, with 40% | 1,400; 4,000, with 40% |
+| The walk, 2% | 1,592; 4,807; 6.2 | 1,078; 3,348; 5.0 | 700; a download of 5.5 |
+
+Beside BBR, 36% of the call's incoming packets are on time, where the fourth release had 74%.
+
+The build before this entry is a fairer measure of it. On three slow mobile links, the first changes took fetch p99 from 7.7, 3.4 and 6.3 s to 4.4, 1.9 and 5.0 s.
+Beside CUBIC that build had 1,809; 4,148; 3.4 in one pair of runs, and a page p95 of 24 s in another.
+At 30% loss nothing clearly changed. Over eight seeds of 20 s it had 1,581; 3,430; 4.5, and this one 2,915; 3,542; 4.9, where the worst run was slow to start.
+
+## What remains
+
+On 100 people's links of up to 12 Mbit/s, excess in the model is 157 ms, against 63 with UDP. Beside BBR it is 633 against 263, and behind a policer about 400 against 27.
+
+- Repeats take 15% of a mobile link, where repair takes 5%. The download pays for that.
+- A policed uplink of under 400 kbit/s is filled by TCP's acknowledgements. The phone takes the drops for loss, and adds repair.
+- A new session beside a neighbour yields for about 2 s before it competes, while short flights wait.
+- At 30% loss, a phone whose first carrier is alone for seconds is held back by its kernel's window.
+
 ## What gained nothing
 
 | Change | Outcome |
@@ -51,6 +77,8 @@ It now does for all 12, since a relay cannot claim more arrivals than it was giv
 | Keeping receipts off the paths with bulk | No difference |
 | Dipping at once whenever the background has crept | Excess 343 behind policers, but page p95 at 30% loss doubled |
 | Charging a resend's repeats to its credit at any loss | Fetch p50 at 40% loss rose by half |
+| Charging repeats as they are ordered; sending new bytes to a silent peer | No difference |
+| Steering a new path from its first report; repeating bulk on a lone new path | A newcomer's excess fell by under a tenth |
 | Testing the background over UDP too | No gain, and a policer of 128 kbit/s was flooded more |
 
 `TestOneControllerPacesAPhonesCarriers` is near its limit for pages. One version in between failed it by 32 ms, with the same figures over ten seeds, and the next change passed without our having found a cause.
