@@ -15,6 +15,8 @@ const (
 	pressedAfter         = 8 * time.Millisecond
 	// The tick grows with the load from this share of a core, up to longestTick.
 	lightLoad, longestTick = 0.05, 2 * time.Millisecond
+	// Above heavyLoad the loop hardly sleeps, and a long tick only makes requests wait.
+	heavyLoad = 1
 )
 
 // thrift decides how many processors a process needs, and how long its loop's tick is. It has no lock and no clock.
@@ -53,5 +55,8 @@ func (t *thrift) review(now Time, cpuTime func() time.Duration) {
 
 // tick returns how long to gather work. Each tick costs the same, however little it finds to do.
 func (t *thrift) tick(shortest time.Duration) time.Duration {
+	if t.load > heavyLoad {
+		return shortest
+	}
 	return max(min(time.Duration(t.load/lightLoad)*shortest, longestTick), shortest)
 }

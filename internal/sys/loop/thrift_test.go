@@ -31,6 +31,7 @@ func TestProcessorsGoSlowlyAndComeAtOnce(t *testing.T) {
 		{"that load again", 3 * time.Second, 0.75, true, false, longestTick},
 		{"half as much", 2 * time.Second, 0.37, true, true, longestTick},
 		{"a core that is nearly full", 2 * batchReview, 0.95, true, false, longestTick},
+		{"several cores", time.Second, 3, false, false, shortest},
 	} {
 		for end := now + step.length; now < end; now += tick {
 			if used += time.Duration(step.load * float64(tick)); step.naps {
