@@ -122,6 +122,7 @@ An entry is *current* if no later one overturns its decision or finding. Otherwi
 | [Client as arbiter](client-as-arbiter.md) | Why the client decides who its primary is | Current |
 | [Fast failover](fast-failover.md) | Taking over in under a second | Current |
 | [A large exit's death](a-large-exits-death.md) | Why a crowd takes over in turn, and why its joins keep their handshakes | Current |
+| [Servers that sleep less](servers-that-sleep-less.md) | Why a server has one processor while that is enough, and what relays that resend would gain | Current |
 | [Requests that outlive an exit](requests-that-outlive-an-exit.md) | Resending only what never reached a destination | Current |
 | [Session keys](session-keys.md) | Why no exit can join another's session | Current |
 | [Five minutes](five-minutes.md) | Whose clock ends a session | Current |
