@@ -28,6 +28,8 @@ const (
 	// The controller is misled if, for floodAudits in a row, it allows floodFactor times the most that has ever been receipted.
 	// Receipts wait behind holes, so that takes floodAuditsPerLoss times the share that the relay says it loses more.
 	floodAudits, floodAuditsPerLoss, floodFactor = 2, 10, 4
+	// So it is if the relays together lose hiddenLoss more than the one that steers most.
+	hiddenLoss = 0.2
 	// Meanwhile a path may hold unconfirmedWindow more than has been receipted since the last audit.
 	unconfirmedWindow = 512 << 10
 
@@ -144,7 +146,7 @@ func (s *Session) audit(id UplinkID) {
 	// To keep a queue from the controller, a relay must always be the first to report.
 	first := slices.MaxFunc(paths, func(p, o *path) int { return p.feed.testimony.readings - o.feed.testimony.readings })
 	patience := floodAudits + int(floodAuditsPerLoss*first.feed.testimony.loss.Value)
-	if s.overshoots(id, paths, took) >= patience && first.feed.delay.Queue < rate.LongQueue/4 {
+	if s.overshoots(id, paths, took, first.feed.testimony.loss.Value) >= patience && first.feed.delay.Queue < rate.LongQueue/4 {
 		s.discredit(first)
 	}
 	for _, p := range paths {
@@ -166,7 +168,8 @@ func (s *Session) audit(id UplinkID) {
 }
 
 // overshoots returns for how many audits in a row packets have piled up, sent at a rate that the link has never come near.
-func (s *Session) overshoots(id UplinkID, paths []*path, took time.Duration) int {
+// claimedLoss is that of the relay which steers most.
+func (s *Session) overshoots(id UplinkID, paths []*path, took time.Duration, claimedLoss float64) int {
 	u := s.uplink(id)
 	a, receipted, waiting := &u.audit, 0, 0
 	for _, p := range paths {
@@ -174,7 +177,7 @@ func (s *Session) overshoots(id UplinkID, paths []*path, took time.Duration) int
 		waiting += p.inflight
 	}
 	a.peak = max(a.peak, float64(receipted)/took.Seconds())
-	if waiting < max(receipted/2, roomyWindow) || !u.unconfirmed() {
+	if waiting < max(receipted/2, roomyWindow) || !u.unconfirmed() && !u.contradicts(claimedLoss) {
 		a.floods = 0
 		return 0
 	}
@@ -185,6 +188,12 @@ func (s *Session) overshoots(id UplinkID, paths []*path, took time.Duration) int
 // unconfirmed reports that the controller's rate is far above any that receipts have shown. It also is so while a session speeds up.
 func (u *uplink) unconfirmed() bool {
 	return u.control.Rate()*(1-min(u.control.Loss().Measured(), floodLoss)) > floodFactor*u.audit.peak
+}
+
+// contradicts reports that the other relays lose far more than one claims to, at a rate that no receipts have shown.
+// Their losses lower the rate now and then, so it need not stay unconfirmed for long.
+func (u *uplink) contradicts(claimedLoss float64) bool {
+	return u.control.Loss().Measured() > claimedLoss+hiddenLoss && u.control.Rate() > u.audit.peak
 }
 
 // steeredWindow returns how much p may hold that has no receipt.
