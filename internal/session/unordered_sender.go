@@ -103,7 +103,7 @@ func (uplinkSender) lossAt(s *Session, p *path, e *sentPacket) Time {
 		// A later packet has been receipted.
 		return e.At + min(p.delay.Smoothed, p.delay.Least()+p.delay.Queue) + p.reorder
 	}
-	overdue := e.At + max(s.resendTimeout(p), s.restraint())
+	overdue := e.At + max(p.timeout(), s.restraint())
 	if s.uplink(p.uplink).throughAt <= e.At && s.late() {
 		return max(overdue, e.At+latePatience)
 	}
@@ -116,17 +116,6 @@ func (uplinkSender) lossAt(s *Session, p *path, e *sentPacket) Time {
 		return overdue + time.Duration(s.answer.peerRepeats)*2*maxReceiptDelay
 	}
 	return overdue + time.Duration(s.answer.peerRepeats)*repeatGap
-}
-
-// resendTimeout returns how long a packet on p waits for its receipt. A light load gives each path few
-// samples, so its own estimates remember a fade for seconds. The latest round trip on any path does not.
-func (s *Session) resendTimeout(p *path) time.Duration {
-	c := &s.congestion
-	if c.trip == 0 {
-		return p.timeout()
-	}
-	trip := c.trip + max(p.delay.Least()-c.bare.Value(), 0)
-	return min(p.timeout(), trip*3/2+p.reorder+maxReceiptDelay+5*time.Millisecond)
 }
 
 func (uplinkSender) overtakenFor(p *path) time.Duration { return p.delay.Smoothed*5/4 + p.reorder }
