@@ -34,7 +34,8 @@ An entry is *current* if no later one overturns its decision or finding. Otherwi
 | [Calls](calls.md) | Repair and receipts inside a call's own packets | Current |
 | [Datagram bursts](datagram-bursts.md) | Why large datagrams vanished on a link with no loss | Current |
 | [A window clocked by receipts](a-window-clocked-by-receipts.md) | Rate control on mobile, shared and slow links | Current |
-| [A link that is late](a-late-link.md) | Sending less into a fade, and what that costs under throttles | Current |
+| [A link that is late](a-late-link.md) | Sending less into a fade, and what that costs under throttles | Partly replaced by the next |
+| [Light loads and late links](light-loads-and-late-links.md) | A browser's rate estimate, trains in a fade, and one verdict on a slow link | Current |
 | [Jitter is not a queue](jitter-is-not-a-queue.md) | Finding the rate of a long, jittery path | Current |
 | [A forecast of the queue](a-forecast-of-the-queue.md) | The controller that lost to the window, with the figures of both | Never shipped; it lost to [A window clocked by receipts](a-window-clocked-by-receipts.md) |
 | [Thin uplinks, slow links and crowds](thin-and-slow-links.md) | What filled such links, and what did not help on others | Current |
