@@ -23,9 +23,9 @@ import (
 const (
 	// via joins an interface's name and a gateway's address in the Device of such a route.
 	via = " via "
-	// The mark, and the number of the table, is firstMark plus the last byte of the gateway's address.
-	firstMark    = 0x4d00
-	rulePriority = 19400
+	// A gateway's mark is the number of its table, which is one of so many from the first.
+	firstTable, tables = 0x4d00, 256
+	rulePriority       = 19400
 )
 
 // laterGateways returns the gateways of default routes whose interface has another with a lower metric.
@@ -82,9 +82,8 @@ func markFor(c syscall.RawConn, device string, gateway net.IP) error {
 	if err != nil {
 		return err
 	}
-	mark := firstMark + int(gateway[len(gateway)-1])
-	route := &netlink.Route{Table: mark, LinkIndex: link.Attrs().Index, Gw: gateway, Flags: int(netlink.FLAG_ONLINK)}
-	if err := netlink.RouteReplace(route); err != nil {
+	mark, err := tableFor(link.Attrs().Index, gateway)
+	if err != nil {
 		return err
 	}
 	rule := netlink.NewRule()
@@ -94,4 +93,19 @@ func markFor(c syscall.RawConn, device string, gateway net.IP) error {
 	}
 	outer := c.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_MARK, mark) })
 	return errors.Join(outer, err)
+}
+
+// tableFor returns the first table that routes by a gateway, or that was empty and now does.
+func tableFor(link int, gateway net.IP) (int, error) {
+	for table := firstTable; table < firstTable+tables; table++ {
+		route := &netlink.Route{Table: table, LinkIndex: link, Gw: gateway, Flags: int(netlink.FLAG_ONLINK)}
+		if err := netlink.RouteAdd(route); !errors.Is(err, unix.EEXIST) {
+			return table, err
+		}
+		same, err := netlink.RouteListFiltered(netlink.FAMILY_V4, route, netlink.RT_FILTER_TABLE|netlink.RT_FILTER_OIF|netlink.RT_FILTER_GW)
+		if err != nil || len(same) > 0 {
+			return table, err
+		}
+	}
+	return 0, errors.New("every routing table for gateways is in use")
 }
