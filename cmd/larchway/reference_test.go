@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -33,18 +34,26 @@ func TestTheReferenceHasEveryFlag(t *testing.T) {
 	if string(testkit.Must(os.ReadFile(path))) != page.String() {
 		t.Errorf("%s is out of date; run this test with -rewrite", path)
 	}
+	for _, want := range []string{"\n## setup\n", "\n## setup hop\n"} {
+		if !strings.Contains(page.String(), want) {
+			t.Errorf("it lacks %q", want)
+		}
+	}
+	if home, err := os.UserHomeDir(); err == nil && strings.Contains(page.String(), "`"+filepath.Join(home, "larchway-net")) {
+		t.Error("it names this user's home, and so is out of date for every other")
+	}
 }
 
 func describeCommands(page *strings.Builder, parent *cobra.Command) {
 	for _, cmd := range parent.Commands() {
-		switch {
-		case cmd.Hidden, cmd.Name() == "lab", cmd.Name() == "help", cmd.Name() == "completion":
-		case cmd.HasSubCommands():
-			describeCommands(page, cmd)
-		default:
+		if cmd.Hidden || slices.Contains([]string{"lab", "help", "completion"}, cmd.Name()) {
+			continue
+		}
+		if takesArguments := cmd.Use != cmd.Name(); takesArguments || !cmd.HasSubCommands() {
 			fmt.Fprintf(page, "\n## %s\n\n%s.\n\n    %s %s\n", strings.TrimPrefix(cmd.CommandPath(), "larchway "), cmd.Short, parent.CommandPath(), cmd.Use)
 			describeFlags(page, cmd)
 		}
+		describeCommands(page, cmd)
 	}
 }
 
@@ -57,7 +66,7 @@ func describeFlags(page *strings.Builder, cmd *cobra.Command) {
 		}
 		value, meaning := pflag.UnquoteUsage(f)
 		usual := "`" + f.DefValue + "`"
-		if cmd.Name() == "setup" && f.Name == "net" { // it is in this user's home
+		if strings.HasPrefix(cmd.CommandPath(), "larchway setup") && f.Name == "net" { // it is in this user's home
 			usual = "`~/" + filepath.Base(f.DefValue) + "`"
 		}
 		switch f.DefValue {
