@@ -62,7 +62,9 @@ type Target struct {
 	// ServerName goes in the hello and in the request. It is never looked up.
 	ServerName string
 	// CDNHost, if set, makes a tls carrier of ordinary requests for that host, in place of a WebSocket.
-	CDNHost     string
+	CDNHost string
+	// BehindProxy says that a reverse proxy or a CDN ends TLS at Addr, and so chooses the protocol.
+	BehindProxy bool
 	Fingerprint Fingerprint
 	SmallHello  bool // as in Hello
 	Padding     Padding

@@ -212,7 +212,7 @@ func ByAddress(relays []Relay) (entries []Relay) {
 			if !slices.Contains(addrs, e.Addr) {
 				addrs = append(addrs, e.Addr)
 			}
-			at[e.Addr] = append(at[e.Addr], Endpoint{Kind: e.Kind, Proxied: e.Proxied})
+			at[e.Addr] = append(at[e.Addr], Endpoint{Kind: e.Kind, Proxied: e.Proxied, Hop: e.Hop})
 		}
 		for _, addr := range addrs {
 			r.Addr, r.Endpoints = addr, endpointsOf(encodeEndpoints(at[addr]...))

@@ -68,6 +68,18 @@ func TestARelayHasAnEntryForEachAddress(t *testing.T) {
 	}
 }
 
+func TestOnlyAReverseProxyEndsATargetsTLS(t *testing.T) {
+	for list, want := range map[Endpoints]bool{
+		UsualEndpoints(false): false, UsualEndpoints(true): true, EndpointsAtHop("h1", []netip.AddrPort{secondAddr}, false): false,
+	} {
+		r := sampleInvite().Relays[0]
+		r.Endpoints = list
+		if got := ByAddress([]Relay{r})[0].Target(carrier.TLS); got.BehindProxy != want {
+			t.Errorf("the target is %+v", got)
+		}
+	}
+}
+
 func TestTheUsualEndpointsTakeNoRoom(t *testing.T) {
 	want := len(sampleInvite().String())
 	for _, list := range []Endpoints{

@@ -42,7 +42,7 @@ type Relay struct {
 func (r *Relay) Target(kind carrier.Kind) carrier.Target {
 	e, _ := r.Endpoint(kind)
 	return carrier.Target{
-		Addr: cmp.Or(e.Addr, r.Addr), Kind: kind, Secret: r.Secret, Pin: r.Pin,
+		Addr: cmp.Or(e.Addr, r.Addr), Kind: kind, Secret: r.Secret, Pin: r.Pin, BehindProxy: e.Proxied && e.Hop == "",
 		ServerName: r.ServerName, CDNHost: r.CDNHost, Fingerprint: r.Fingerprint, Padding: r.Padding,
 	}
 }

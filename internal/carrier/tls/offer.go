@@ -9,8 +9,8 @@ import (
 )
 
 // Most of a browser's hellos are for pages, and offer HTTP/2. A relay then chooses HTTP/1.1 for its clients. A reverse
-// proxy chooses HTTP/2, and the carrier is ordinary requests. Where those fail, or the proxy has had enough of
-// them, the next dials use the hello for a WebSocket, which offers only HTTP/1.1. See journal/the-first-packets.md.
+// proxy would choose HTTP/2, and make the carrier ordinary requests, which serve calls worse. So it gets the hello for a WebSocket,
+// which offers only HTTP/1.1. So does any other server once such requests have failed there. See journal/the-first-packets.md.
 
 // offerMemory is how long a lesson lasts. A proxy's settings change, and relays are upgraded.
 const offerMemory = time.Hour
@@ -32,7 +32,7 @@ func (l *offerLessons) forPage(t carrier.Target, o carrier.Options) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	warned := time.Since(l.failed[t.Addr]) < offerMemory || time.Since(l.refused) < offerMemory
-	return !warned && !o.Lean && t.Fingerprint.Current() == carrier.Chrome
+	return !warned && !o.Lean && !t.BehindProxy && t.Fingerprint.Current() == carrier.Chrome
 }
 
 // fail notes that ordinary requests do not serve at addr.

@@ -22,8 +22,6 @@ func (b *Bed) startCDN(ctx context.Context, s Site) (flags []string, err error) 
 	flags = []string{"--behind-proxy", "--listen", behind.String(), "--server-name", cdn.ServerName, "--pin-cert", filepath.Join(dir, cdn.CertFile)}
 	if !b.config.CDN.WebSockets {
 		flags = append(flags, "--cdn-host", cdn.Host)
-	} else {
-		flags = append(flags, "--fingerprint", "firefox") // under Chrome's hello, a client would try ordinary requests first
 	}
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
