@@ -50,3 +50,16 @@ The table belongs to a socket of the exit, so a crash leaves no rule behind, whi
 A node never meets a refusal, since exits and relays take a closed port for a sign of death. An operator at a new address does, so `fleet status` no longer takes a refusal for proof that an exit is down.
 
 **What is left.** A firewall that rejects with ICMP, or that drops UDP and not TCP, still differs from these answers.
+
+**A check by somebody else**, on real processes in namespaces, beside a stream that echoed all the while and never stood for over 60 ms.
+
+| Tried | Outcome |
+|---|---|
+| Both exits upgraded; `nft flush ruleset`; a third exit at the address of another; IPv6 | Strangers were refused, and each exit had one table. |
+| A relay moved by `node set`, and a relay and an exit added | All were `ok` within a few seconds. |
+| An exit killed; `firewall` turned off | Its table went. |
+| An ordinary user, with and without `CAP_NET_ADMIN` | With it the ports refused. Without it they were open, and `fleet status` said why. |
+| The operator at a new address | The exits were `unknown`, with the cause. The commands worked through the tunnel. |
+| The output of `nft list ruleset`, loaded again | It loads on a new machine, and leaves no table. While the same exit runs, the whole load fails. The manual now says so. |
+
+A kernel without nftables was not tried.

@@ -77,3 +77,8 @@ and 1.44 and 1.86 at 3% loss. So this carrier seems to suffer more when CPU is s
 
 With no proxy, p99 is 0.3 to 0.5 s. Here the link's queue dropped 4 to 6% of the bytes even with no random loss, for both forms. The likely cause is that the proxy's TCP sets the pace: the relay's governor
 cannot read that socket, so nothing keeps the link's queue short. A cure would have to pace by the session's receipts, and was not tried.
+
+## On a phone
+
+The clients above were root, and so sent by BBR. A phone sends by CUBIC. Through nginx on `clean,loss=1%`, its download then had 4.3 to 7.9 Mbit/s where a WebSocket's had 13, and it abandoned a healthy carrier every 4 to 10 s. Each came back within about 2 s, with no dial.
+The same build as root had 11.9 and 12.8 Mbit/s in two runs, and abandoned none. The likely cause is that uploads, with their headers, fill CUBIC's window, so that receipts and pings wait. That was not traced, and is open (`TestADownloadThroughACDNSilencesNoCarrier`).

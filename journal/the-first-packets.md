@@ -69,3 +69,47 @@ That smears the peak and no more: a rule on the range would still find it. The s
 
 Some domestic CDNs pass no other method. A flag in the relay's record would need the operator to know that, so the client finds out: until a POST has passed, a refused one is repeated as a GET under the same number.
 The data goes in the query, which such a CDN must pass already, and not in a header. Our first version let a large POST leave before the first answer, and lost it. Early uploads now fit an address. Its speed is not measured.
+
+## A check by somebody else
+
+### Behind a proxy, the hello is a WebSocket's again
+
+This is the main job of a phone through nginx 1.22 on `clean,loss=1%`, with three seeds of 45 s, on two cores whose timers were 5 ms late at p99. The first column is ded8c3e9.
+
+| Hello | A WebSocket's, before | A page's, nginx as in the manual | A page's, no limit on requests | A WebSocket's, now |
+|---|---|---|---|---|
+| Download, Mbit/s | 13.1 | 5.9 | 4.6 | 12.8 |
+| Page p95, ms | 3,232 | 4,231 | 4,152 | 3,369 |
+| Fetch p99, ms | 1,481 | 1,067 | 568 | 1,446 |
+| Call on time downwards, % | 73 | 93 | 98 | 72 |
+| Dials | 4 | 6 | 4 | 4 |
+
+We expected worse calls, and they were better, as were fetches, most likely since the link was under half full. But the download lost over half of its rate, and [a healthy carrier was abandoned](ordinary-requests.md#on-a-phone) about ten times in a run.
+With nginx's default limit, the client also lost three carriers in its first 20 s, and then sent a WebSocket's hello anyway.
+
+So a relay whose record says that it is behind a proxy gets that hello from the start. A hop passes the hello on unread, and keeps the page's. **The price is that the rule on HTTP/1.1 flags all such carriers again**, so no capture that has them passes.
+That rule also flags every WebSocket of a real Chromium. An operator who fears it can give `--cdn-host`.
+
+### What the openings cost a newcomer
+
+New clients began together behind the socket middlebox, which cannot lose TCP segments. Each build had a fleet of eight relays, and one run. The last column is the new build with no drawn openings.
+
+| | ded8c3e9 | With openings | Without |
+|---|---|---|---|
+| `all-freeze`, 24 clients, mean KB in the first 55 s | 17.6 ± 1.5 | 12.6 ± 1.0 | 20.7 ± 1.4 |
+| The same in 130 s | 108 ± 2 | 92 ± 3 | 100 ± 2 |
+| `hostile` with no burns, 40 clients, wait for the first 10 KB, p50 and p90, s | 3.0, 4.9 | 3.4, 6.9 | 2.9, 4.6 |
+| `freeze-25`, 24 clients, mean KB in 45 s, of a fetch of 10 | 4.6 | 0.1 | 2.1 |
+
+So the cost is real: about 8 KB in the first minute where every flow freezes. **It was not mended.** The openings explain half of the gap at 130 s, and we did not find the rest. A p90 of 40 clients is weak evidence.
+Leaving the openings out after a first freeze would regain most of it. But on `hostile` about half of the newcomers meet one, and their lasting carriers would then be undisguised, on the very networks that have a censor. That was not built.
+
+### What held
+
+| Tried | Outcome |
+|---|---|
+| Clients and nodes of 66f486e9 and of this build, in all four pairs, on each kind, with one relay | Every byte was right. A new client's first tls dial to an old relay failed, which cost 1.1 s. |
+| An MTU of 1,280 at the client, on each kind. For quic, also longer packets lost in silence, and 1,280 or 1,400 at the relay | Old and new clients lost no further dial, and quic fetched 1 MB within 0.2 s. |
+| An nginx that refuses all but GET, with no delay | It saw one POST. An echo of 2 MB was right, and took 1.2 s. |
+
+`setup --domain` was only read.

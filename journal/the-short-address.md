@@ -103,6 +103,9 @@ With 200,000 accounts, two pages took 34 and 64 ms, `user show` took 0.2 s, and 
 
 Not run: a real CDN, Let's Encrypt, real systemd, and a real phone or Windows.
 
+Somebody else killed the service, deleted its database, and replaced the only relay. The port's key changed, and clients that began with a link and with the address came back by it in 22 and 56 s.
+A client of 66f486e9 had not after 56 s, as expected, since it cannot check a pinned root. Renewal after eight hours was not run.
+
 ## A second reading of the changed tests
 
 | Change | Judgement |

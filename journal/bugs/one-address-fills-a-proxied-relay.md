@@ -9,3 +9,5 @@
 **Fix.** Behind a proxy, places are shared by the last address in `X-Forwarded-For`. The header is ignored while any carrier is open that came without it. Otherwise a client could make up addresses behind a proxy that passes it on unchanged, and evict everybody.
 
 **Test.** `TestOneAddressCannotKeepOthersOutBehindAProxy`.
+
+**Checked later** behind two real nginx in a row. Five clients at one address filled a relay's four places, and a newcomer at another fetched 1 MB within 0.1 s.

@@ -13,6 +13,9 @@
 
 Only the last was built. The rule and its route are added at the first dial by that gateway, and stay, since they match no other socket. In one run an open stream stood for 1.5 s.
 
+**A later fix.** The table's number first came from the last byte of the gateway's address. Most modems' addresses end in 1, so with three of them, a dial by one moved another's carriers.
+A gateway now takes the first table that is its own or empty (`TestModemsWhoseAddressesEndAlikeKeepTheirOwnSockets`). With two or three modems in subnets of their own, a stream stood for 1.7 s when the first died.
+
 **Still open.** A client with no such privilege sees one uplink. So does one with `--tun`, whose kill switch admits only its own mark (`TestTwoModemsOnOneSwitchAreTwoUplinksForMarkedSockets`).
 
 **Test.** `TestTwoModemsOnOneSwitchAreTwoUplinks`.
