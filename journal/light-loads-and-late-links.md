@@ -91,3 +91,22 @@ The pilot's pings, dials and throttle test are still not charged to the controll
 
 A relay that hides every queue and loss was caught in only 17 of 24 runs, and the test's seed was one of the lucky ones. Bounding what its reports add to the rate made that worse, since the audit waits for a violent flood.
 Lowering the audit's threshold discredited 32 honest relays in 94 sessions. It now also counts a flood when the other relays lose far more than the suspect claims, which caught 23 of 24 and no honest one.
+
+A crowd that recovers on a lossy link sent almost as many pings as its test allows, and these changes tipped one seed over. The pool now retries a little less often behind a queue, which saved about 0.3 pings a second on four seeds. We did not count false alarms for that change alone.
+
+## Beside the targets
+
+These are the 3,000 users of `lab field`, one run each. The later build also has other changes of the same day, some of them to how a neighbour is met. None of this has been measured with real packets.
+
+| | Before | After | Target |
+|---|---|---|---|
+| All users: fetch p99; p99.9, ms | 1,651; 3,806 | 1,567; 3,751 | 1,300; 3,000 |
+| Their wait over the floor, p99 | 834 | 719 | 450 |
+| The 2,393 with no neighbour: p99; p99.9; over the floor | 1,468; 3,387; 777 | 1,331; 3,014; 648 | |
+| The 607 beside a neighbour | 2,217; 4,859; 969 | 2,343; 6,186; 1,004 | |
+| Page p50; p95 | 1,333; 4,802 | 1,379; 5,134 | |
+| False alarms; users with a broken promise | 551; 24 | 420; 22 | None |
+| Every carrier throttled: waits over 5 s in 1,000 runs | 9 | 3 | None |
+
+No target is met, and pages are 3 to 7% slower. Users beside a neighbour gained nothing and may have lost: their p99.9 moved between 5.0 and 6.1 s among prototypes that barely differed.
+On mobile links under the main job, over half of the slow fetches wait mostly behind the window that was in flight when a fade began. A smaller window costs download, as the earlier entry found.
