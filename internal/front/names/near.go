@@ -59,6 +59,9 @@ func (r *Resolver) noteNear(name string) {
 func (r *Resolver) nearOnes(name string, addrs []netip.Addr) (near []netip.Addr) {
 	_, hasRule := r.ruleFor(name)
 	addrs = r.deciding(name, addrs)
+	if slices.ContainsFunc(addrs, func(addr netip.Addr) bool { return r.Rules.ListedNameStrays(name, addr) }) {
+		return nil
+	}
 	if slices.ContainsFunc(addrs, isPrivate) && slices.ContainsFunc(addrs, isPublic) && !slices.ContainsFunc(addrs, r.LANs.IsNear) && !slices.ContainsFunc(addrs, r.isOwn) {
 		return nil // a site with a stray private record
 	}

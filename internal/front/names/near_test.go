@@ -73,6 +73,21 @@ func TestTheMachinesOwnNameHasItsAddressButNotLoopback(t *testing.T) {
 	}
 }
 
+func TestTheDomesticListLeadsNobodyToAHostOnTheLAN(t *testing.T) {
+	for name, want := range map[string]string{"strangers.ru": "strangers.ru", "mine.ru": "192.168.1.5"} {
+		synctest.Test(t, func(t *testing.T) {
+			r := ruled(t, rules.Tunnel, "direct mine.ru\ndirect 192.168.0.0/16")
+			r.Rules.SetDomestic(testkit.Must(rules.ParseDomestic([]byte("ru\n"))))
+			r.LANs, r.System = everywhere{}, func(context.Context, string) ([]netip.Addr, error) {
+				return []netip.Addr{netip.MustParseAddr("192.168.1.5")}, nil
+			}
+			if got := meaning(t, r, name); got != want {
+				t.Errorf("%s is at %s, want %s", name, got, want)
+			}
+		})
+	}
+}
+
 func TestAStrayPrivateRecordHidesNoPublicOne(t *testing.T) {
 	r := ruled(t, rules.Direct, "")
 	r.LANs = nowhere{}

@@ -20,7 +20,7 @@ import (
 // having no tunnel. The operator's command and every client check these bounds. China's lists, the largest, are within them.
 const (
 	widestIPv4, widestIPv6 = 8, 16 // of one range, in bits
-	mostIPv4, mostIPv6     = 3, 12 // all ranges together hold no more than one of this length would
+	mostIPv4, mostIPv6     = 3, 14 // all ranges together hold no more than one of this length would
 	mostTopLevel           = 64
 )
 
@@ -68,6 +68,18 @@ func (s *Set) fallback() *Set {
 		return &d.set
 	}
 	return nil
+}
+
+// ListedNameStrays reports whether a name that only the domestic list sends direct has led to a private address.
+// It must then be tunnelled, even if that address would go direct. Anybody can register a name under a listed
+// top-level domain and point it at the user's router, and a censor's forged answer is often such an address too.
+func (s *Set) ListedNameStrays(name string, addr netip.Addr) bool {
+	if !isUnroutedAddr(addr.WithZone("").Unmap()) {
+		return false
+	}
+	_, _, isOwn := s.findOwnName(name)
+	_, _, hasRule := s.findName(name)
+	return hasRule && !isOwn
 }
 
 // ParseDomestic reads what a Draft has written.

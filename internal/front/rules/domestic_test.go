@@ -47,7 +47,7 @@ func TestADomesticListCannotSendEverythingDirect(t *testing.T) {
 	for list, why := range map[string]string{
 		"0.0.0.0/0": "wider", "0.0.0.0/1": "wider", "::/0": "wider", "2000::/3": "wider", "4.0.0.0/7": "wider", "172.0.0.0/8": "private",
 		"com": "whole world", "io": "whole world", "xyz": "whole world", "sites": "heading", "*": "not a domain", ".": "not a domain",
-		each("%d.0.0.0/8", 11, 50): "15.6% of all IPv4", each("24%02d::/16", 0, 20): "IPv6", strings.Join(countries, "\n"): "66 whole top-level",
+		each("%d.0.0.0/8", 11, 50): "15.6% of all IPv4", each("24%02d::/16", 0, 4): "IPv6", strings.Join(countries, "\n"): "66 whole top-level",
 	} {
 		_, _, published := drafted("bank.ru\n" + list)
 		_, received := ParseDomestic([]byte(list)) // as if the operator's command had let it pass
@@ -84,7 +84,7 @@ func TestTheUsersRulesOutrankTheDomesticList(t *testing.T) {
 		want          Action
 	}{
 		{"bank.ru", "7.0.0.1", Direct}, {"bank.ru", "64:ff9b::700:1", Direct}, {"bank.ru", "5.8.0.1", Tunnel}, {"bank.ru", "6.6.6.6", Block},
-		{"bank.ru", "127.0.0.1", Tunnel}, {"bank.ru", "10.10.34.35", Tunnel}, {"bank.ru", "fe80::1%eth0", Tunnel}, {"bank.ru", "192.168.7.1", Direct},
+		{"bank.ru", "127.0.0.1", Tunnel}, {"bank.ru", "10.10.34.35", Tunnel}, {"bank.ru", "fe80::1%eth0", Tunnel}, {"bank.ru", "192.168.7.1", Tunnel},
 		{"mine.ru", "127.0.0.1", Direct},
 	} {
 		got, err := Direct, router.Permit(t.Context(), dest.Addr{Name: c.name}, netip.MustParseAddr(c.leadsTo))

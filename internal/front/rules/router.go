@@ -32,9 +32,8 @@ func (r *Router) Permit(ctx context.Context, to dest.Addr, addr netip.Addr) erro
 		return nil
 	}
 	addr = addr.WithZone("")
-	action, hasRule := judge.Find(dest.Addr{IP: addr})
-	// The domestic list must not open the user's own networks. A censor's forged answer is often such an address too.
-	if isDomestic := judge != r.Rules; isDomestic && !hasRule && isUnroutedAddr(addr) {
+	action := judge.Match(dest.Addr{IP: addr})
+	if action == Direct && r.Rules.ListedNameStrays(to.Name, addr) {
 		action = Tunnel
 	}
 	switch action {
