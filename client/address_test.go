@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -59,22 +60,6 @@ func TestAnAddressThatGivesNoLinkSaysWhy(t *testing.T) {
 	}
 }
 
-// answerWithLoopback is a name server that gives every name that address.
-func answerWithLoopback(socket net.PacketConn, asked func()) {
-	for buffer := make([]byte, 1500); ; {
-		n, from, err := socket.ReadFrom(buffer)
-		var m dnsmessage.Message
-		if err != nil || m.Unpack(buffer[:n]) != nil {
-			return
-		}
-		asked()
-		head := dnsmessage.ResourceHeader{Name: m.Questions[0].Name, Class: dnsmessage.ClassINET}
-		m.Response, m.RecursionAvailable, m.Additionals = true, true, nil
-		m.Answers = []dnsmessage.Resource{{Header: head, Body: &dnsmessage.AResource{A: [4]byte{127, 0, 0, 1}}}}
-		_, _ = socket.WriteTo(testkit.Must(m.Pack()), from)
-	}
-}
-
 func TestFetchesAndTheirLookUpsCountAsDialsAcrossRestarts(t *testing.T) {
 	t.Parallel()
 	var mu sync.Mutex
@@ -90,7 +75,10 @@ func TestFetchesAndTheirLookUpsCountAsDialsAcrossRestarts(t *testing.T) {
 	})
 	names := testkit.Must(net.ListenPacket("udp", "127.0.0.1:0"))
 	defer names.Close()
-	go answerWithLoopback(names, note)
+	go testkit.ServeDNS(names, func(dnsmessage.Question) netip.Addr {
+		note()
+		return netip.MustParseAddr("127.0.0.1")
+	})
 	config := Config{
 		Invite: strings.Replace(address, "127.0.0.1", "pages.example", 1), StateDir: t.TempDir(),
 		DialResolver: func(context.Context, string, string) (net.Conn, error) {
