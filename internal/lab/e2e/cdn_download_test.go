@@ -27,5 +27,5 @@ func TestADownloadThroughACDNSilencesNoCarrier(t *testing.T) {
 		t.Errorf("the client abandoned a carrier %d times", n)
 	}
 	o.never(report.SessionWaiting, report.SessionLost, report.Failover)
-	o.judge("P1.whole")
+	o.check(o.checker().Check().Err("P1.whole"))
 }
