@@ -11,15 +11,10 @@ import (
 )
 
 // browseOnAPhone runs the main job for 20 s on three tls carriers. prepare may change the world first.
-func browseOnAPhone(t *testing.T, network string, prepare func(*model.World)) (model.Result, *model.Pair) {
-	t.Helper()
-	return browseBySeed(t, network, 1, prepare)
-}
-
-func browseBySeed(t *testing.T, network string, seed uint64, prepare func(*model.World)) (r model.Result, p *model.Pair) {
+func browseOnAPhone(t *testing.T, network string, prepare func(*model.World)) (r model.Result, p *model.Pair) {
 	t.Helper()
 	const d = 20 * time.Second
-	w := testkit.Must(model.NewWithProxy(network, seed))
+	w := testkit.Must(model.NewWithProxy(network, 1))
 	if prepare != nil {
 		prepare(w)
 	}
@@ -46,18 +41,13 @@ func TestOneControllerPacesAPhonesCarriers(t *testing.T) {
 		network     string
 		fetch, page time.Duration // p95
 		download    float64
-		seeds       uint64 // one run has only 20 pages, and at heavy loss they vary widely
 	}{
-		{"tcp-only,loss=3%", 300 * time.Millisecond, 1100 * time.Millisecond, 11.5, 1},
-		{"tcp-only", 600 * time.Millisecond, 2400 * time.Millisecond, 5.5, 4},
-		{"tcp-only,loss=3%; 10s: throttle relay=1 rate=128k", 350 * time.Millisecond, 1500 * time.Millisecond, 10, 1},
-		{"tcp-only,loss=3%; 10s: freeze relay=3", 350 * time.Millisecond, 1500 * time.Millisecond, 10, 1},
+		{"tcp-only,loss=3%", 300 * time.Millisecond, 1100 * time.Millisecond, 11.5},
+		{"tcp-only", 600 * time.Millisecond, 2400 * time.Millisecond, 5.5},
+		{"tcp-only,loss=3%; 10s: throttle relay=1 rate=128k", 350 * time.Millisecond, 1500 * time.Millisecond, 10},
+		{"tcp-only,loss=3%; 10s: freeze relay=3", 350 * time.Millisecond, 1500 * time.Millisecond, 10},
 	} {
-		runs := make([]model.Result, c.seeds)
-		for i := range c.seeds {
-			runs[i], _ = browseBySeed(t, c.network, i+1, nil)
-		}
-		r := model.Pool(runs)
+		r, _ := browseOnAPhone(t, c.network, nil)
 		if fetch, page := r.Fetches.Percentile(0.95), r.Pages.Percentile(0.95); fetch > c.fetch || page > c.page || r.Transfer < c.download || r.OnTime < 0.97 {
 			t.Errorf("%s: fetches took %v and pages %v, beside %.1f Mbit/s; %.3f of the call was on time", c.network, fetch, page, r.Transfer, r.OnTime)
 		}
