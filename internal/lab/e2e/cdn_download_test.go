@@ -14,7 +14,7 @@ import (
 
 func TestADownloadThroughACDNSilencesNoCarrier(t *testing.T) {
 	testkit.Long(t)
-	testkit.KnownIssue(t, `^the client abandoned a carrier \d{1,2} times$`, "beside a download, a phone's carrier of ordinary requests falls silent for seconds")
+	testkit.KnownIssue(t, testkit.MissedGoal, "beside a download, a phone's carrier of ordinary requests falls silent for seconds")
 	bedtest.Need(t, "nginx")
 	bed, client := bedtest.Start(t, "clean,loss=1%", testbed.Config{
 		NetworkConfig: testbed.NetworkConfig{Seed: 1, Relays: 4, Phones: true}, CDN: &cdn.Habits{Program: "nginx"},
@@ -23,9 +23,7 @@ func TestADownloadThroughACDNSilencesNoCarrier(t *testing.T) {
 	stop := o.play(load.MainJob)
 	time.Sleep(20 * time.Second)
 	stop()
-	if n := len(must(client.Events(report.CarrierAbandoned))); n > 0 {
-		t.Errorf("the client abandoned a carrier %d times", n)
-	}
+	testkit.Ceiling(t, "the number of abandonments in 20 s", len(must(client.Events(report.CarrierAbandoned))), 0, 10)
 	o.never(report.SessionWaiting, report.SessionLost, report.Failover)
 	o.check(o.checker().Check().Err("P1.whole"))
 }
