@@ -116,10 +116,15 @@ func (s *Session) continueRun(d *draft) *path {
 	return p
 }
 
-func (s *Session) chargeRun(d *draft) {
-	if d.room() <= runPadding {
-		d.pad(runPadding)
+// fillUp makes a nearly full packet as long as the session's full ones.
+func (s *Session) fillUp(d *draft) {
+	if spare := MaxPacket - s.trim() - len(d.bytes); 0 < spare && spare <= runPadding {
+		d.pad(spare)
 	}
+}
+
+func (s *Session) chargeRun(d *draft) {
+	s.fillUp(d)
 	r := &s.route.run
 	r.left, d.bulk = r.left-len(d.bytes), true
 	s.chargeBiased(r.path, len(d.bytes), r.path.share.bias)
