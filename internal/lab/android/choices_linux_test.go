@@ -9,6 +9,8 @@ import (
 	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/front/phone"
+	"larchway.example/larchway/internal/lab/testbed"
+	"larchway.example/larchway/internal/lab/testbed/bedtest"
 )
 
 // The exits deny the origin, so a fetch succeeds only if it goes direct.
@@ -59,4 +61,16 @@ func TestPlainTCPStartsANewSessionAndIsRemembered(t *testing.T) {
 	a.core.Kill()
 	a.start()
 	a.await("the stored switch", isOn)
+}
+
+func TestPlainTCPStopsRelaysAcknowledgingHoles(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	var holes bedtest.Holes
+	a := installOn(t, bedtest.HolesProfile, testbed.NetworkConfig{Relays: 2, Phones: true, OnEvent: holes.Note}, "")
+	bedtest.StartHelpers(t, a.bed)
+	a.send(phone.Request{PlainTCP: new(true)})
+	if holes.AreAcknowledged(t, a.account.Host, a.connect().user()) {
+		t.Error("a relay acknowledges what was lost")
+	}
 }
