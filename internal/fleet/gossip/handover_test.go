@@ -1,14 +1,17 @@
 package gossip
 
 import (
+	"context"
 	"errors"
 	"path/filepath"
+	"runtime"
 	"testing"
 	"time"
 
 	"larchway.example/larchway/internal/base/statefile"
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/usage"
 )
 
 func TestAnExitDoesNotStartOnUseOfALaterVersion(t *testing.T) {
@@ -21,6 +24,26 @@ func TestAnExitDoesNotStartOnUseOfALaterVersion(t *testing.T) {
 	if !errors.Is(err, statefile.ErrVersion) {
 		t.Errorf("it started with %v", err)
 	}
+}
+
+func TestAnExitCanBeUpgradedAsSoonAsItHasTakenOver(t *testing.T) {
+	config := Config{Node: newRig(t).add(fleet.RoleExit), StateDir: t.TempDir(), Log: quiet}
+	m := testkit.Must(Start(config))
+	defer m.Close()
+	m.stop()
+	m.tasks.Wait()
+	m.lendUsage() // as a successor is until it takes over
+
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // so that its tasks begin only after the next upgrade has
+	ctx, stop := context.WithCancel(t.Context())
+	m.run(ctx)
+	m.lendUsage()
+	stop()
+	m.tasks.Wait()
+
+	next, err := usage.Open(usage.Config{Dir: config.StateDir, Identity: config.Node.Identity, Fleet: usageFleet{m}, Log: quiet, Shared: true})
+	testkit.Check(t, err)
+	next.Abandon()
 }
 
 func TestTheLastExitGoesOnThoughItIsUpgradedAsItWakes(t *testing.T) {

@@ -22,11 +22,6 @@ func (m *Member) loadUsage() (err error) {
 	return err
 }
 
-func (m *Member) runUsage(ctx context.Context) {
-	m.usage.Reclaim()
-	m.usage.Run(ctx)
-}
-
 func (m *Member) lendUsage()    { m.usage.Lend() }
 func (m *Member) reclaimUsage() { m.usage.Reclaim() }
 
