@@ -248,8 +248,7 @@ func TestADialOnASlowRouteWaitsForItsAnswer(t *testing.T) {
 func TestASpareOnASlowRouteWaitsForItsAnswer(t *testing.T) {
 	testkit.Slow(t)
 	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
-		// No byte can come within 5 s of its request, and pongs keep coming for 3 s after a carrier has frozen.
-		w.open = `P4.progress|P4.abandon: .* given up after [34]\.\d+s`
+		w.open = "P4.progress" // no byte can come within 5 s of its request
 		w.mayLoseSpares(3)
 		f := w.settle().chat()
 		w.Run(8 * second)

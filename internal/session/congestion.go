@@ -110,7 +110,7 @@ func (s *Session) restraint() time.Duration {
 }
 
 // gathering returns how long receipts and lazy signals wait for each other.
-// Each packet takes a place in a slow exit's queue or a late link's, beside which this wait is short.
+// Each packet takes a place in a slow exit's queue or a choked link's, beside which this wait is short.
 func (s *Session) gathering() time.Duration {
 	if c := &s.congestion; c.backoff > 0 && s.config.Role == Client && c.trip > slowTrip {
 		return min(c.trip/4, longestGathering)
@@ -118,8 +118,8 @@ func (s *Session) gathering() time.Duration {
 	if s.turns.proxied {
 		return s.proxiedGathering()
 	}
-	if s.crawlsLate() {
-		return crawlGathering
+	if s.choked() && !s.receiptsQueue() {
+		return chokedGathering
 	}
 	if s.late() {
 		return lateGathering

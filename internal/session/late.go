@@ -9,39 +9,14 @@ const (
 	lateRisk = 0.08
 	// Receipts, and a path's probes, are at least so far apart.
 	lateGathering, lateProbeGap = 100 * time.Millisecond, 400 * time.Millisecond
-	// At a crawl, receipts and lazy signals wait this long for each other.
-	crawlGathering = 250 * time.Millisecond
 	// A packet that nothing has overtaken is presumed lost only after latePatience.
 	latePatience = 2 * time.Second
 	// Paths in use make their round trips within together of each other.
 	together = time.Second
 )
 
-// late reports whether the link in use is late. A session that only trickles did not make it so; see congestion.go.
-func (s *Session) late() bool {
-	return !s.turns.ordered && s.control.Late(s.now) && !s.trickles() && !s.Congested()
-}
-
-// crawlsLate reports that the link is late, and so slow that a packet's headers weigh more than a receipt or a copy does.
-// Ordered paths may have no controller, and go by their backlog.
-func (s *Session) crawlsLate() bool {
-	if s.turns.ordered {
-		return s.backedUp() && s.pipes.crawling && s.Backlogged()
-	}
-	return s.late() && s.control.Rate() < crawl/2
-}
-
-// lags reports a link so slow or so backed up that a resend may come too late.
-// Under congestion, more tries would only add to the cause.
-func (s *Session) lags() bool {
-	return !s.turns.ordered && (s.turns.crawling || s.control.Lags(s.now)) && !s.Congested()
-}
-
-// needsEveryTry reports that Unordered paths lose so much that a stream which has stood
-// for long must try all that it can, however late the link is.
-func (s *Session) needsEveryTry() bool {
-	return !s.turns.ordered && s.control.Loss().Share() > heavyLoss
-}
+// late reports whether the link in use is late.
+func (s *Session) late() bool { return !s.turns.ordered && s.control.Late(s.now) }
 
 // countPaths tells each uplink's controller how many of its paths have worked as lately as any.
 // A fade silences them together. One that fell silent earlier says nothing of the link.

@@ -117,7 +117,7 @@ func (b *block) symbolsOn(p *path) (n int) {
 
 // copying reports whether interactive traffic gets redundancy.
 func (s *Session) copying() bool {
-	return !s.allFreeze && (s.lossy() || s.now-s.heardAt > unsureAfter) && !s.crawlsLate()
+	return !s.allFreeze && (s.lossy() || s.now-s.heardAt > unsureAfter) && !s.choked()
 }
 
 // bulkPipe returns the path for the next packet of bulk. Both ends take the

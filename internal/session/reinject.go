@@ -28,12 +28,14 @@ const (
 	// It takes a sixth of the rate, or this many bytes.
 	minReinjection = 700
 	// Two full queues leave a request and its reply one second for all their
-	// tries. So on a link that lags these begin sooner, and come in smaller, closer rounds.
-	laggingAfter, laggingEvery, minLaggingReinjection = 400 * time.Millisecond, 150 * time.Millisecond, 500
+	// tries. So on a strained link these begin sooner, and come in smaller, closer rounds.
+	strainedAfter, strainedEvery, minStrainedReinjection = 400 * time.Millisecond, 150 * time.Millisecond, 500
 	// A stream's first bytes get this many with no wait at all.
 	openingTries = 3
 	// With less than heavyLoss, a resend is nearly sure to be the last.
 	heavyLoss = 0.1
+	// strainedQueue is how much longer than bare the round trip is on such a link.
+	strainedQueue = 300 * time.Millisecond
 	// A stream repeats so many bytes, or fewer so that each has a try in every round.
 	reinjectSize, leastReinjectSize = 100, 24
 	frameHeader                     = 12
@@ -178,11 +180,11 @@ func (s *Session) reinjectionRound() (every time.Duration, least, budget int) {
 	case s.turns.proxied:
 		return reinjectEvery, minReinjection, len(s.streams) * (frameHeader + trickleSize) / trickleShare
 	case s.late():
-		return reinjectEvery, minLaggingReinjection, min(sixth(reinjectEvery), 2*minLaggingReinjection)
-	case s.lags():
-		return laggingEvery, minLaggingReinjection, sixth(laggingEvery)
+		return reinjectEvery, minStrainedReinjection, min(sixth(reinjectEvery), 2*minStrainedReinjection)
+	case s.strained():
+		return strainedEvery, minStrainedReinjection, sixth(strainedEvery)
 	case s.backedUp():
-		return laggingEvery, minReinjection, sixth(laggingEvery)
+		return strainedEvery, minReinjection, sixth(strainedEvery)
 	}
 	return reinjectEvery, minReinjection, sixth(reinjectEvery)
 }
@@ -195,15 +197,21 @@ func (s *Session) quickest(usable []*path) *path {
 	return usable[0].sender.quickest(s, usable)
 }
 
+// strained reports a link so slow or so backed up that a resend may come too late.
+// Under congestion, more tries would only add to the cause.
+func (s *Session) strained() bool {
+	return !s.turns.ordered && (s.turns.crawling || s.rtt() > s.congestion.bare.Value()+strainedQueue) && !s.Congested()
+}
+
 // losing reports whether a packet is likely enough to be lost, by the link or its queue, that a copy should not wait for news of it.
 func (s *Session) losing() bool {
-	return s.control.Loss().Share() > heavyLoss || s.control.Lags(s.now)
+	return s.control.Loss().Share() > heavyLoss || s.rtt() > s.congestion.bare.Value()+strainedQueue || s.control.Pace(s.now) < s.control.Rate()
 }
 
 // patience returns how long bytes that are on their way may stand still.
 func (s *Session) patience() time.Duration {
-	if s.lags() {
-		return laggingAfter
+	if s.strained() {
+		return strainedAfter
 	}
 	return max(reinjectAfter, 2*cmp.Or(s.congestion.bare.Value(), min(s.rtt(), reinjectAfter/2)))
 }

@@ -205,7 +205,7 @@ func (s *Session) reviewQueue(p *path) {
 		// What the controller learned there is not true of the link. But if that
 		// seems so again and again, every path is throttled.
 		if s.now >= s.route.forgetAt {
-			s.control.Doubt(s.now, s.congestion.bare.Value())
+			s.control.Forget(s.now, s.congestion.bare.Value())
 		}
 		s.route.forgetAt = s.now + avoidFor
 	}

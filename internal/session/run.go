@@ -130,9 +130,9 @@ func (s *Session) chargeRun(d *draft) {
 	s.chargeBiased(r.path, len(d.bytes), r.path.share.bias)
 }
 
-// urgentAhead returns how far ahead of the pacer an urgent packet may go: as far as the last run did, or as the controller allows.
+// urgentAhead returns how far ahead of the pacer an urgent packet may go: as far as the last run did.
 // Any further, and a shallow buffer would drop a short flight's repair.
 func (s *Session) urgentAhead() time.Duration {
 	r := &s.route.run
-	return max(r.at+r.ahead-s.now, s.control.UrgentLead(s.now))
+	return max(r.at+r.ahead-s.now, 0)
 }

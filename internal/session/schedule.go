@@ -38,7 +38,6 @@ type schedule struct {
 	steered  bool // and their uplink's controller paces the first of them
 	proxied  bool // or a proxy ends its TCP
 	crawling bool
-	late     bool // the controller finds the link late
 	ration   ration
 }
 
@@ -107,9 +106,6 @@ func (q *schedule) rivals() bool {
 func (q *schedule) first() int {
 	if st, class := q.nextByUser(); st != nil {
 		return class
-	}
-	if q.late && q.classes[0].Len() > 0 {
-		return 0 // a later class would pass the window in the short flight's name; reinjection keeps it moving
 	}
 	// On governed paths the later classes have more turns anyway, and what they send holds up all that follows.
 	if q.turn%2 == 1 && q.classes[0].Len() == 0 && !q.governed() {

@@ -169,7 +169,6 @@ func (s *Session) draftPayload(d *draft, usable []*path) *path {
 	if s.reviewProxied(); s.turns.proxied {
 		return s.draftProxied(d, usable)
 	}
-	s.turns.late = s.late()
 	if s.turns.crawling = s.pace() < crawl; s.turns.ordered {
 		s.reviewBacklog(usable)
 	}
@@ -353,12 +352,6 @@ func (s *Session) trim() int {
 // leastFrameRoom is the least that is worth filling with a stream's bytes.
 const leastFrameRoom = 48
 
-// mixesLanes reports whether streams of any lane may share the draft, which saves headers at a crawl.
-// On a late link, bulk that filled up every short flight's packet would keep the queue long.
-func (s *Session) mixesLanes(d *draft) bool {
-	return s.turns.crawling && !s.blocks.on && (!s.turns.late || d.haste != rate.Urgent)
-}
-
 // addFrames fills the draft with datagrams, or with signals and the bytes of
 // streams in that lane.
 func (s *Session) addFrames(d *draft, kind work, l lane) {
@@ -378,7 +371,7 @@ func (s *Session) addFrames(d *draft, kind work, l lane) {
 	}
 	for d.room() >= leastFrameRoom {
 		st := s.turns.peek()
-		if st == nil || st.lane() != l && !s.mixesLanes(d) {
+		if st == nil || st.lane() != l && (s.blocks.on || !s.turns.crawling) {
 			return
 		}
 		limit := d.limit

@@ -69,27 +69,25 @@ func (st *Stream) shutOut() bool {
 }
 
 // othersMayBeQuicker reports whether a try on every path may get round what holds up the first.
-func (s *Session) othersMayBeQuicker() bool {
-	return !s.Congested() && (s.needsEveryTry() || !s.late() && !s.crawlsLate())
-}
+func (s *Session) othersMayBeQuicker() bool { return !s.Congested() && !s.late() && !s.choked() }
 
 // patience returns how long the stream's bytes may stand still.
 func (st *Stream) patience() time.Duration {
 	s, queued := st.s, st.needsTurn() && st.standstill.tries == 0
-	switch lags := s.lags(); {
+	switch strained := s.strained(); {
 	case s.turns.proxied:
 		return st.tricklePatience()
-	case lags && !s.losing() && !st.needsTurn():
+	case strained && !s.losing() && !st.needsTurn():
 		// They may have spent their wait in line, and a copy would only lengthen that for the rest.
 		return max(st.place.sentAt, st.reinjectedAt) + reinjectAfter - st.standstill.since
-	case st.races(), st.out.Reached() == 0 && (queued && s.turns.crawling || lags && st.standstill.tries < openingTries):
+	case st.races(), st.out.Reached() == 0 && (queued && s.turns.crawling || strained && st.standstill.tries < openingTries):
 		return 0 // a request and its reply share one wait
 	case queued && (st.beginsLongFlight() || s.turns.ordered && st.out.Reached() == 0):
 		return reinjectEvery
 	case queued && s.lonePipeCrawls():
 		// Its reader has had nothing since its last turn, however long the receipt then took.
 		return max(st.place.sentAt, st.reinjectedAt) + s.patience() - st.standstill.since
-	case queued && !lags && !s.turns.crawling && !s.turns.ordered && s.config.Role == Exit:
+	case queued && !strained && !s.turns.crawling && !s.turns.ordered && s.config.Role == Exit:
 		return reinjectQueuedAfter
 	}
 	return s.patience()
@@ -107,12 +105,12 @@ func (st *Stream) backoff() time.Duration {
 		return 0
 	case st.s.lonePipeCrawls(), st.s.backedUp():
 		return longestBackoff // only the carrier's queue loses any
-	case st.out.Reached() > 0 && st.s.crawlsLate() && !st.s.needsEveryTry():
+	case st.out.Reached() > 0 && st.s.choked():
 		return longestBackoff
 	case st.headSize() <= 2*reinjectSize:
 		return 0 // it costs little
 	}
-	return min(time.Duration(st.standstill.tries-eagerTries+1)*laggingEvery+laggingEvery/2, longestBackoff)
+	return min(time.Duration(st.standstill.tries-eagerTries+1)*strainedEvery+strainedEvery/2, longestBackoff)
 }
 
 // tried notes that the stream is part of this round.

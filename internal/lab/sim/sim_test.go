@@ -1,9 +1,7 @@
 package sim
 
 import (
-	"bytes"
 	"fmt"
-	"io"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -212,38 +210,5 @@ func TestASpareThatOutlivesItsSessionIsAbandonedInTime(t *testing.T) {
 // Each of these once left a carrier that nothing probed.
 func TestRunsThatFellSilent(t *testing.T) {
 	t.Parallel()
-	rerun(t, "outage", 94000171)
-}
-
-// This one did too. Its client now learns of its new address just before its only carrier freezes, and then keeps the limit rather than dial.
-func TestAClientDialsAtOnceThoughItHasJustLearnedOfANewAddress(t *testing.T) {
-	t.Parallel()
-	testkit.KnownIssue(t, testkit.MissedGoal, "a client that learns of a new address just before its only carrier freezes can dial late")
-	var recorded bytes.Buffer
-	writer := history.NewWriter(&recorded)
-	result := run(t, must(Find("outage")), 95000354, Options{History: writer})
-	testkit.Check(t, writer.Close())
-	breaches{clauses: `recovery.first: .*` + string(check.Readdressed), runs: 1, each: 1}.judge(t, result.Broken)
-	testkit.Ceiling(t, "the longest wait for an outage's first dial", longestWaitForADial(t, &recorded), 1500*time.Millisecond, 25*second)
-}
-
-// longestWaitForADial returns the longest time, in one client's history, from the loss of its last carrier to a dial or a revival.
-func longestWaitForADial(t *testing.T, recorded io.Reader) (longest time.Duration) {
-	var waiting time.Time
-	testkit.Check(t, history.Read(recorded, func(r history.Record) {
-		if r.Event == nil {
-			return
-		}
-		switch report.EventName(r.Event.Name) {
-		case report.SessionWaiting:
-			waiting = r.Time
-		case report.Dial, report.CarrierUp:
-			if !waiting.IsZero() {
-				longest = max(longest, r.Time.Sub(waiting))
-			}
-			waiting = time.Time{}
-		default:
-		}
-	}))
-	return longest
+	rerun(t, "outage", 94000171, 95000354)
 }

@@ -292,7 +292,7 @@ func (p *Pool) pingGap(now Time, c *Carrier) (gap time.Duration, wanted bool) {
 			return leastGap, true
 		}
 		if c.misses > 0 || checking {
-			gap = min(gap, max(2*denseGap, time.Duration(float64(timeout)*(1-p.loss.rate()/3))))
+			gap = min(gap, max(2*denseGap, time.Duration(float64(timeout)*(1-p.loss.rate()/2))))
 		}
 		return max(gap, min(c.Delay()/3, 2*minGap, often)), true
 	}

@@ -18,9 +18,6 @@ const (
 	// A round with no queue raises the rate by enough to build probeQueues times the
 	// target. After calmRounds the gain grows by gainStep each round, up to maxGain.
 	probeQueues, calmRounds, gainStep, maxGain = 1.2, 3, 1.8, 0.7
-	// A light load is measured behind spreadQueue, where it arrives spreadBy times as slowly as it left.
-	// It takes spreadBytes of it to count in full.
-	spreadQueue, spreadBy, spreadBytes = 30 * time.Millisecond, 1.25, 4 * packet
 	// Below floodYield the link is dropping what it cannot pass, or may be. Below poorYield it surely is.
 	floodYield, poorYield = 0.75, 0.56
 )
@@ -81,10 +78,9 @@ func (c *Controller) measureCapacity(now time.Duration, r reading, v interval) {
 		k.rate = follow(k.rate, v.arrived, v.took-v.idle, min(max(capacityMemory, c.Time(8*packet)), 2*capacityMemory))
 	case r.Full && c.last.Full && (queued || c.last.queue > c.emptyQueue() && v.sent > k.rate*v.took.Seconds()):
 		k.rate = follow(k.rate, v.sent, v.took-v.idle, max(capacityMemory, 4*c.noise))
-	case queued && c.spreadOut(r, v):
-		// A few bytes may have met someone else's burst, so they count for little.
-		fall := k.rate - follow(k.rate, v.sent, v.took-v.idle, capacityMemory)
-		k.rate -= min(max(fall, 0), k.rate*v.sent/spreadBytes)
+	case queued && v.took > 2*v.sending+c.noise && k.stretch > 0.3:
+		// A light load says something only if the link spreads it out, and then counts by its bytes.
+		k.rate -= min(max(k.rate*v.took.Seconds()-v.sent, 0), v.sent) / (2 * capacityMemory).Seconds()
 	}
 	if r.Full && yield < poorYield {
 		k.calm = 0 // or behind a policer the rate would come straight back, at the highest gain
@@ -115,15 +111,6 @@ func (c *Controller) measureCapacity(now time.Duration, r reading, v interval) {
 	if k.busy > 0.6 {
 		k.busyTo = now + max(100*c.round, 10*time.Second)
 	}
-}
-
-// spreadOut reports that the link took longer over the interval than we did, by more than jitter
-// explains. Only then does a light load say that the link is slow: it may not have tried to go faster.
-func (c *Controller) spreadOut(r reading, v interval) bool {
-	if r.Small || c.standing.rounds > promptRounds {
-		return false // others' bytes spread small packets out, and a delay that stands is no light load's
-	}
-	return r.queue > spreadQueue+2*c.noise && v.took > scale(v.sending, spreadBy)+c.noise
 }
 
 // keepUnderLink bounds the capacity by the link's whole rate, if that is known. A session

@@ -11,7 +11,6 @@
 // competes for half of the link (compete.go, dispersion.go). A policer shows no queue
 // at all, and is found by asking whether sending less loses less (policer.go, dip.go).
 // Jitter is told from a short queue (jitter.go), and a long one makes the link late (late.go).
-// The rate that the link has between its fades is remembered (fades.go).
 package rate
 
 import (
@@ -36,8 +35,6 @@ const (
 
 	// Answers do not wait for the pacer, and on a slow link can outrun it for good.
 	maxDebt = 500 * time.Millisecond
-	// A rate that is in doubt starts again from this share of a new session's.
-	doubtShare = 0.25
 	// Until a session has sent youngBytes, its estimates are mostly guesses. The slower ones take learningBytes.
 	youngBytes, learningBytes = 512 << 10, 2 << 20
 )
@@ -67,7 +64,6 @@ type Controller struct {
 
 	rate, urgentRate float64 // at which packets are paced
 	pacer            pacing.Pacer
-	urgentPacer      pacing.Pacer // counts the same packets, all at the rate of short flights
 	sequence         uint32
 	sentAt           time.Duration
 	sleepTo          time.Duration
@@ -103,20 +99,8 @@ func (c *Controller) Forget(now, rtt time.Duration) {
 		return
 	}
 	c.Start(rtt)
-	c.pacer, c.urgentPacer, c.sleepTo = pacing.Pacer{}, pacing.Pacer{}, now
-	c.competition, c.policer = competition{}, policer{}
+	c.pacer, c.sleepTo, c.competition, c.policer = pacing.Pacer{}, now, competition{}, policer{}
 	c.last = reading{Stamp: Stamp{At: now, Total: c.flight.total}}
-}
-
-// Doubt says that the rate may have been that of one throttled path. The others may be
-// throttled too, so it starts afresh from less than a new session does.
-func (c *Controller) Doubt(now, rtt time.Duration) {
-	before := c.capacity.rate
-	c.Forget(now, rtt)
-	if c.capacity.rate > before {
-		c.capacity.rate = max(before, doubtShare*c.capacity.rate)
-		c.rate = c.capacity.rate
-	}
 }
 
 // Loss returns the loss that repair should be sized for.
@@ -159,33 +143,25 @@ func (c *Controller) Ready(now, ahead time.Duration) (ok bool, wake time.Duratio
 	return false, c.sleepTo - ahead
 }
 
-// UrgentLead returns how far ahead of the pacer a short flight may go. While bulk is
-// slowed to drain a queue, one packet of it would otherwise hold that flight for long.
-func (c *Controller) UrgentLead(now time.Duration) time.Duration {
-	return max(c.pacer.Debt(now)-c.urgentPacer.Debt(now), 0)
-}
-
 // Sent accounts for a packet, which may ask for a receipt.
 func (c *Controller) Sent(now time.Duration, size int, asks bool, h Haste) Stamp {
-	rate, hurried := c.rate, c.policer.cap(max(c.rate, c.urgentRate))
-	urgent := max(hurried, c.leastHurriedRate())
+	rate := c.rate
+	if h == Urgent || !asks || h == Awaited && c.competition.on {
+		rate = c.policer.cap(max(rate, c.urgentRate))
+	}
 	if h == Urgent || !asks {
-		rate = urgent
-	} else if h == Awaited && c.competition.on {
-		rate = hurried
+		rate = max(rate, c.leastHurriedRate(now))
 	}
 	lead, gap := c.pacer.Debt(now), now-c.sentAt
 	held := now <= c.heldTo || lead > 0 || c.flight.blocked
 	c.pacer.Spend(now, size, rate)
 	c.pacer.Forgive(now, maxDebt)
-	c.urgentPacer.Spend(now, size, max(rate, urgent))
-	c.urgentPacer.Forgive(now, maxDebt)
 	c.flight.sent(now, size, asks, c.last.delay)
 	c.sequence, c.sentAt = c.sequence+1, now
 	return Stamp{
 		At: now, Total: c.flight.total, Rate: float32(rate), Sequence: c.sequence,
 		Paced: held, Full: c.flight.bytes() > c.capacity.rate*c.flight.trip.Seconds()/2,
-		Alone: c.flight.bytes() < float64(size+packet), Small: size < packet/2, Close: gap < CloseGap, lead: uint16(lead / leadUnit),
+		Small: size < packet/2, Close: gap < CloseGap, lead: uint16(lead / leadUnit),
 	}
 }
 

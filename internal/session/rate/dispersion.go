@@ -58,10 +58,6 @@ func (c *Controller) Train(now time.Duration, h Haste) int {
 	if !wanted || now < d.nextAt || known && h == Urgent && now < d.at+time.Second {
 		return 0
 	}
-	// The rest of a train does not wait for the window. In a fade, each probe would bring one with it.
-	if c.capacity.settled && !m.on && c.flight.bytes() > c.window(now, Awaited) {
-		return 0
-	}
 	if now > d.nextAt+trainLife {
 		d.Train, d.queued = Train{}, 0
 	}

@@ -106,7 +106,7 @@ func (c *Controller) window(now time.Duration, h Haste) float64 {
 	}
 	switch {
 	case h == Urgent:
-		rate := max(c.hurriedRate(), c.leastHurriedRate())
+		rate := max(c.hurriedRate(), c.leastHurriedRate(now))
 		return rate*(2*span+urgentRoom).Seconds() + min(c.Rate()/8, 12*packet)
 	case h == Awaited && c.competition.on:
 		return c.Rate()*span.Seconds() + 3*packet

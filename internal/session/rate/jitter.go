@@ -21,9 +21,6 @@ const (
 	jitterShare = 0.8
 	// The steps of a queue that is longer than this are its own, and no jitter.
 	steppingQueue = 60 * time.Millisecond
-	// So are those of a light sender's own bursts. Packets that had nothing ahead of them tell the
-	// difference, once loneSamples have come: noise is at most loneSteps times their mean delay.
-	loneSamples, loneMemory, loneLife, loneSteps = 6, 16, 5 * time.Second, 2
 )
 
 // jitter tells the part of a delay that no rate would remove.
@@ -33,9 +30,6 @@ type jitter struct {
 	// The link was surely full at that rate, which is believed until fullTo.
 	fullRate float64
 	fullTo   time.Duration
-
-	lone   Mean // the delay of packets that left alone
-	loneAt time.Duration
 }
 
 // jitterAllowance returns how much delay is taken for jitter.
@@ -51,9 +45,6 @@ func (c *Controller) jitterAllowance() time.Duration {
 func (c *Controller) measureNoise(d *Delay) {
 	// Our own batches account for the first millisecond, and the packets' sizes for more.
 	noise := max(2*d.Noise-time.Millisecond-c.Time(packet), 0)
-	if j := &c.jitter; j.lone.Weight >= loneSamples && c.flight.readAt < j.loneAt+loneLife {
-		noise = min(noise, time.Duration(loneSteps*j.lone.Value))
-	}
 	queued := max(c.last.delay, d.Queue) >= steppingQueue+c.noise
 	if noise < c.noise || !queued {
 		c.noise += (noise - c.noise) / 8
@@ -71,10 +62,6 @@ func (c *Controller) noteSureQueue(now time.Duration, r reading) {
 // measureJitter takes a reading, while any queue is our own.
 func (c *Controller) measureJitter(r reading) {
 	j, t := &c.jitter, &c.target
-	if r.Alone {
-		j.lone.Add(float64(min(max(r.queue, 0), steppingQueue)), 1, loneMemory)
-		j.loneAt = c.flight.readAt
-	}
 	drained := t.draining(r.At) && r.At > (t.drainFrom+t.drainTo)/2
 	if !r.Full || !c.capacity.settled || drained {
 		j.mean += (scale(min(max(r.queue, 0), 2*c.noise), jitterShare) - j.mean) / 8

@@ -23,7 +23,6 @@ type Stamp struct {
 	Sequence uint32
 	Paced    bool // the controller was what held the sender back
 	Full     bool // at least half of what the link holds was in flight
-	Alone    bool // less than a packet was in flight ahead of it
 	Small    bool
 	Close    bool   // it left within CloseGap of the one before
 	lead     uint16 // in leadUnits
