@@ -1,7 +1,5 @@
 # A link that is late
 
-[Light loads and late links](light-loads-and-late-links.md) has since changed when a link is late, and how its rate returns.
-
 ## The problem
 
 The slowest fetches on `field`, and those of people with UDP, are on slow radio links. We traced the worst users every 100 ms, with the link's rate and queue beside both controllers. Four things recurred.

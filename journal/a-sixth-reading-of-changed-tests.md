@@ -29,3 +29,5 @@ The tests that changed after ded8c3e9 were read by somebody who had not written 
 | `TestOnlyALinkWithSeveralPathsIsLate`, `TestTheRateReturnsWhenAFadeEnds` | Yes, given the change. Both are still exact. |
 | `TestAReplyThatGrowsLongHoldsUpNoFetchBehindAProxy`, replaced | Yes. By its author's account it passed without its fix, and the new one does not. |
 | `TestALargeDomesticListReachesRunningClientsAndOutlastsTheExits`, `TestTheUsersRulesOutrankTheDomesticList`, `TestFetchesAndTheirLookUpsCountAsDialsAcrossRestarts` | Yes. The second now lets less go direct, and the others changed only their set-up. |
+
+The change to the controller that led to the rows on `TestASpareOnASlowRouteWaitsForItsAnswer`, the late dial and the two tests of `rate` [was later taken back](light-loads-and-late-links.md#why-it-was-taken-back). Those tests are again as they were before it.

@@ -1,6 +1,6 @@
 # Light loads and late links
 
-This follows [A link that is late](a-late-link.md), and replaces parts of it. All figures are simulated unless they say otherwise.
+**This design was taken back**, for the reasons [at the end](#why-it-was-taken-back). It is commit c4665969, with 9846aae9 for the pings. It follows [A link that is late](a-late-link.md). All figures are simulated unless they say otherwise.
 
 ## The problem
 
@@ -110,3 +110,17 @@ These are the 3,000 users of `lab field`, one run each. The later build also has
 
 No target is met, and pages are 3 to 7% slower. Users beside a neighbour gained nothing and may have lost: their p99.9 moved between 5.0 and 6.1 s among prototypes that barely differed.
 On mobile links under the main job, over half of the slow fetches wait mostly behind the window that was in flight when a fade began. A smaller window costs download, as the earlier entry found.
+
+## Why it was taken back
+
+The long fault suites had not been run on the whole change. On main, with it, seven of their tests failed, and two others had already been loosened for it.
+
+| | Without c4665969 | With it |
+|---|---|---|
+| `TestStreamsMoveWhenEveryTLSCarrierIsThrottled`: runs of 300 with a stall over 3 s; 3.5 s; 5 s | 8; 1; 0 | 14; 6; 1 |
+
+That is a real loss, and breaks P4. We did not find which of the commit's parts causes it. Two more failures were stalls of over 80 s, which proved to be an outage with no carrier next to a breach of a few seconds.
+The four in `pilot` were not traced: two expiries, a healthy carrier closed, and a stall of 97 s. They may be only seeds that were dealt anew.
+
+A gain of 5% at p99 did not pay for that, so `strained` and `choked` are back, and the loosened tests are as they were. The finding stands that a browser's rate estimate only ever rises.
+The next attempt should land the measure of a light load, the trains' window and the controller's verdict one at a time, each with the long suites.
