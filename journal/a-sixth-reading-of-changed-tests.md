@@ -23,7 +23,7 @@ The tests that changed after ded8c3e9 were read by somebody who had not written 
 | `TestOneControllerPacesAPhonesCarriers` | No. Seed 1 missed its limit at heavy loss, with 2.8 s against 2.4, and was pooled with three others. The test is now back as it was. |
 | `TestASpareOnASlowRouteWaitsForItsAnswer` | Looser, and accepted. It asked for what `TestAFreezeIsNoticedInTimeOnAnyRoute` shows to be unavoidable, and now excuses only an abandonment within 5 s. |
 | `TestAClientDialsAtOnceThoughItHasJustLearnedOfANewAddress`, a new expected failure | No. It had its row, but nothing bounded how late the dial was. It now has a ceiling of 25 s. |
-| `TestAPhonesPagesAreQuickBesideBBRInAShortBuffer`, a new expected failure | No. The slowest pages had no bound, and went unnoticed from 9.0 s at eec6f570 to 12.0 s at 23e8b774. The cause is not traced. The bound is now 13 s. |
+| `TestAPhonesPagesAreQuickBesideBBRInAShortBuffer`, a new expected failure | No. The slowest pages had no bound, and went unnoticed from 9.0 s at eec6f570 to 12.0 s at 23e8b774. The cause was the change that was later taken back, and the bound is now 10 s. |
 | `TestADownloadThroughACDNSilencesNoCarrier`, a new expected failure | No. It accepts 99 abandonments in 20 s, where its row says several a minute. |
 | `TestAYoungClientThatLosesUDPOnALossyLinkFailsNoFetch`, `TestALoneClientWhoseRelaysAreBurnedIsSoonBackWhereFlowsFreeze`, new expected failures | Yes. Each has a ceiling and a row. |
 | `TestOnlyALinkWithSeveralPathsIsLate`, `TestTheRateReturnsWhenAFadeEnds` | Yes, given the change. Both are still exact. |

@@ -84,7 +84,7 @@ func TestAPhonesPagesAreQuickBesideBBRInAShortBuffer(t *testing.T) {
 	testkit.KnownIssue(t, `the slowest pages took`, "on tls, pages are slow beside a BBR download in a short buffer")
 	r := poolOnAPhone("tcp-only,loss=2%,neighbours=bbr")
 	switch median, slowest := r.Pages.Percentile(0.5), r.Pages.Percentile(0.95); {
-	case median > 4500*time.Millisecond || slowest > 13*time.Second || r.Transfer < 1:
+	case median > 4500*time.Millisecond || slowest > 10*time.Second || r.Transfer < 1:
 		t.Fatalf("a median of %v and a p95 of %v beside %.1f Mbit/s are far worse than the known issue's", median, slowest, r.Transfer)
 	case slowest > 4*time.Second:
 		t.Fatalf("the slowest pages took %v", slowest)
