@@ -71,3 +71,8 @@ With `--keep-kill-switch` and the client stopped, listed sites were blocked like
 The switches had been tested only as far as the settings. `TestPlainTCPStopsRelaysAcknowledgingHoles` now counts holes at the middlebox for a client, a gateway, a hop and the Android core.
 The Windows app's code was tried once on Linux, uploading for 14 s at 10% loss with no UDP. The relay acknowledged 2,568 holes in 25,706 segments with the switch off, and none in 30,694 with it on.
 For OpenWrt, a test shows only that the option becomes the client's flag.
+
+## A release
+
+`make release VERSION=1.0.0-rc1` was run, and its printed command given to a network. All 14 links on an account's page then led to a file, and the checksums held.
+The Debian packages were missing from the folder without a word. The script looked for a tilde in place of the version's hyphen, which our packages keep.

@@ -16,7 +16,7 @@ import (
 )
 
 func TestAReleasesDownloadsSuitThePages(t *testing.T) {
-	const version, base = "1.2.3+git1", "https://example.org/get/"
+	const version, base = "1.2.3-rc1+git1", "https://example.org/get/"
 	dist := t.TempDir()
 	gather := func() ([]byte, error) {
 		cmd := exec.Command("../../packaging/release/gather.sh", version, dist, base)

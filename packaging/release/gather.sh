@@ -32,9 +32,8 @@ done
 out=release/$version
 rm -rf "$out"
 mkdir -p "$out"
-# Debian writes a version such as 1.2.3-rc1 with a tilde.
 cp "${android#*=}" "larchway-setup-$version"-{amd64,arm64}.exe "larchway-$version"-{linux,darwin,windows}-*.{tar.gz,zip} \
-	larchway_"${version/-/\~}"_*.deb {openwrt,entware}/larchway-client_"$version"_* "$out/"
+	larchway_"$version"_*.deb {openwrt,entware}/larchway-client_"$version"_* "$out/"
 cd "$out"
 echo "$version" >VERSION
 sum=(shasum -a 256)
