@@ -702,3 +702,4 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [Checking phones without UDP, and a reading of changed tests](checking-phones-without-udp.md)
 - [An outage's dials went to an uplink that was dead](bugs/dials-on-a-dead-uplink.md)
 - [A second address for the exits](a-second-address-for-the-exits.md)
+- [Checking the sender behind proxies under faults](checking-the-proxied-sender.md)
