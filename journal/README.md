@@ -19,6 +19,7 @@ An entry is *current* if no later one overturns its decision or finding. Otherwi
 | [What the bug fixes cost](what-the-fixes-cost.md) | The main job and the storm, before and after | Current |
 | [The storms after the mended losses](storms-after-the-mended-losses.md) | Three storms on each network, beside the fourth release | Current |
 | [Storms and links after the work on phones](storms-after-one-controller.md) | What one controller, skipping and the new dialer gained and cost | Current |
+| [Storms, links and people beside the fourth release](phones-beside-the-fourth-release.md) | What the changes for proxies, neighbours and newcomers gained and cost | Current |
 | [The last checks](the-last-checks.md) | Records of requests, seeds and chaos on the mended code, and what was not traced | Current |
 | [Where the open bugs are discussed](open-bugs.md) | The entry for each known issue that a search does not find | Current |
 
