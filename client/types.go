@@ -28,7 +28,7 @@ type Status = report.Status
 // A ResetError is the end of a stream that was cut. Read returns it after the
 // last byte that arrived, so a cut stream never looks complete.
 type ResetError struct {
-	// Reason is one word, such as "refused" or "failover". docs/status.md
+	// Reason is one word, such as "refused" or "failover". docs/reference/status.md
 	// lists them.
 	Reason string
 	report.Reset

@@ -1,7 +1,7 @@
 // Package internal has no code. Its tests keep the packages below it in layers,
-// and their names distinct. docs/design.md says what each package is for.
+// and their names distinct. docs/design/overview.md says what each package is for.
 //
-// The code uses the words of docs/glossary.md, and these too:
+// The code uses the words of docs/reference/glossary.md, and these too:
 //
 //   - bulletin: a relay's report to every exit of the networks on which it works or is blocked.
 //   - deposit: a session's copy that a standby passes to another exit after losing the primary.

@@ -40,7 +40,7 @@ This change mends those without changing behaviour, a stored format or the wire.
 Renaming by text is unsafe where a name is also data: "testimony" is a JSON key, a file's name and the label from which a key is derived. So only identifiers and comments were rewritten.
 We then compared each file's tokens before and after, with identifiers masked, and only tests' messages differed. Older entries keep the old names, those of tests too.
 
-`standby.Deposit` and *vigil* stay, because [the wire's description](../docs/wire-join.md) defines them. *Doubt* stays where it has its everyday meaning.
+`standby.Deposit` and *vigil* stay, because [the wire's description](../docs/reference/wire-join.md) defines them. *Doubt* stays where it has its everyday meaning.
 Two types are still called `Ledger`. `internal/doc.go` explains those, and the commonest other words that the glossary lacks.
 
 ## Copies, dead code and long files

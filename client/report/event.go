@@ -5,7 +5,7 @@ package report
 
 import "time"
 
-// An EventName says what happened. docs/status.md lists each one's fields.
+// An EventName says what happened. docs/reference/status.md lists each one's fields.
 type EventName string
 
 // Events about one carrier. Each has Carrier, Relay and Kind.

@@ -6,7 +6,7 @@ import (
 	"larchway.example/larchway/internal/base/testkit"
 )
 
-// The last case is the limit that docs/limits.md states: no disk is left that ever held the change.
+// The last case is the limit that docs/design/limits.md states: no disk is left that ever held the change.
 func TestAConfirmedChangeLastsAsLongAsOneCopyDoes(t *testing.T) {
 	testkit.Slow(t)
 	for name, lost := range map[string]struct{ folder, exit bool }{"the folder": {true, false}, "the exit": {false, true}, "both": {true, true}} {

@@ -15,16 +15,16 @@ import (
 	"larchway.example/larchway/internal/base/testkit"
 )
 
-var rewriteReference = flag.Bool("rewrite", false, "write docs/commands.md from the commands' help")
+var rewriteReference = flag.Bool("rewrite", false, "write docs/reference/commands.md from the commands' help")
 
 const referenceHead = `# Commands and flags
 
-This page is made from the program's own help, and ` + "`larchway COMMAND --help`" + ` adds examples. The commands under ` + "`larchway lab`" + ` are in [The lab](lab.md).
+This page is made from the program's own help, and ` + "`larchway COMMAND --help`" + ` adds examples. The commands under ` + "`larchway lab`" + ` are in [The lab](../design/lab.md).
 After you change a command, run ` + "`go test ./cmd/larchway -run TestTheReferenceHasEveryFlag -rewrite`" + `.
 `
 
 func TestTheReferenceHasEveryFlag(t *testing.T) {
-	const path = "../../docs/commands.md"
+	const path = "../../docs/reference/commands.md"
 	var page strings.Builder
 	page.WriteString(referenceHead)
 	describeCommands(&page, root)

@@ -30,7 +30,7 @@ inner relay. The server gets the program and the link of an account of its own, 
 file. Running it again mends what is missing, and gives the hop today's gates.
 
 Whoever owns or rents that server can be identified, and it sees the address from which
-you log in. Read docs/hop.md first.`,
+you log in. Read docs/operate/hop.md first.`,
 		Example: "  larchway setup hop root@203.0.113.7 --name h1",
 		Args:    cobra.ExactArgs(1),
 		RunE:    r.run,

@@ -6,7 +6,7 @@
 // resends, and never waits for the network: the session repairs loss end to end.
 //
 // The relay does all the watching and all the reconnecting. An exit only
-// answers, and says when it does not hear. docs/wire-trunk.md describes the conversation.
+// answers, and says when it does not hear. docs/reference/wire-trunk.md describes the conversation.
 package trunk
 
 import (

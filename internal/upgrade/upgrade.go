@@ -16,7 +16,7 @@
 // only to wait, so that to its supervisor the node keeps one process id.
 //
 // journal/upgrades.md has the alternatives. The processes are of different
-// releases, so what they say to each other is in docs/formats.md.
+// releases, so what they say to each other is in docs/reference/formats.md.
 package upgrade
 
 import (

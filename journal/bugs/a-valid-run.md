@@ -2,7 +2,7 @@
 
 **The problem.** [Two runs of 300,000 sessions](../the-fleet-on-hostile.md) failed in the lab's own plumbing, and we learned that only after paying for all of each.
 
-**The rule** is in `swarm/validity.go`, and [the manual](../../docs/lab.md) lists it. A limit at p99 is judged over all machines at the end. One machine has too few samples for that, and among 176 some would always fail by chance.
+**The rule** is in `swarm/validity.go`, and [the manual](../../docs/design/lab.md) lists it. A limit at p99 is judged over all machines at the end. One machine has too few samples for that, and among 176 some would always fail by chance.
 So each has a coarser limit of its own, which can stop the run.
 
 **Stopping.** No machine commands another. One that finds a breach exits, the first machine misses its echoes and exits, and the others miss the first's.

@@ -123,7 +123,7 @@ func (r *Report) words() [16]*uint32 {
 	}
 }
 
-// Append encodes r, as docs/wire-trunk.md describes.
+// Append encodes r, as docs/reference/wire-trunk.md describes.
 func (r *Report) Append(dst []byte) []byte {
 	for _, word := range r.words() {
 		dst = binary.BigEndian.AppendUint32(dst, *word)

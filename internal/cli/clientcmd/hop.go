@@ -20,7 +20,7 @@ func hopCommand() *cobra.Command {
 abroad. The link must be of an account in a hop's pool. It is given as for "larchway client",
 and "larchway status" shows the session.
 
-Whoever owns or rents this machine can be identified. Read docs/hop.md first.`,
+Whoever owns or rents this machine can be identified. Read docs/operate/hop.md first.`,
 		Example: `  larchway hop --invite-file invite --port 443 --port 8443
   larchway hop --invite-file invite --port 443 --users-on eth0 --leave-by starlink0`,
 		RunE: func(cmd *cobra.Command, args []string) error {

@@ -92,9 +92,9 @@ func TestABrowserThatFollowsOurAdviceLeaksNothing(t *testing.T) {
 					t.Errorf("with no settings, the status page says that calls leak: %s", leaks)
 				}
 				plain.process.Kill()
-				manual := string(testkit.Must(os.ReadFile("../../../docs/use.md")))
+				manual := string(testkit.Must(os.ReadFile("../../../docs/use/start.md")))
 				if !strings.Contains(manual, "\n"+advice+"\n```") {
-					t.Errorf("docs/use.md lacks the status page's advice:\n%s", advice)
+					t.Errorf("docs/use/start.md lacks the status page's advice:\n%s", advice)
 				}
 
 				// That one called its maker from its own address, so the test goes on at another.

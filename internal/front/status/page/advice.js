@@ -1,4 +1,4 @@
-// Fills in the settings that keep a browser inside the tunnel. docs/use.md has the
+// Fills in the settings that keep a browser inside the tunnel. docs/use/start.md has the
 // same ones, and journal/browser-advice.md says what each of them stops.
 
 import { byId, text } from "./words.js";
