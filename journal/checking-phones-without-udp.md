@@ -1,7 +1,7 @@
 # Checking phones without UDP, and a reading of changed tests
 
 Somebody who had written neither [one controller for tls](one-controller-for-tcp.md) nor [skipping](skipping-holes.md) read both, and ran them on real processes.
-The promises were those of [the manual](../docs/design/overview.md#when-only-tcp-passes), P1 to P5, and that no figure behind a middlebox is worse than the fourth release's.
+The promises were those of [the manual](../docs/design/speed.md#when-only-tcp-passes), P1 to P5, and that no figure behind a middlebox is worse than the fourth release's.
 
 Each trial had a new phone, six relays with the TCP helper and two exits, with every byte checked. Most lasted 20 to 30 s, and so had only two tls carriers.
 **No byte was wrong, lost or repeated in any of over 100 trials.** The lab's timers were 3 to 10 ms late at p99, except in six trials of faults, where they were up to 28 ms late.

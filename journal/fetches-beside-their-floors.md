@@ -15,4 +15,4 @@ A swarm also has only a few hundred users who browse, so its p99 depends on whic
 | When are requests drawn? | Before the client starts, from a source of their own | Drawn from the world's, they would differ between builds |
 | A fetch that beats its floor? | Counts as zero over it | The floor draws its own losses, and its neighbour has another history. In 100 users, 2.1% of fetches beat it, and 0.6% by over 50 ms |
 
-The first figures are in [the manual](../docs/figures.md#fetches-beside-their-floors). The prototype, with the fourth release and other seeds, had a p99 of 1,826 ms where this has 1,727.
+The first figures are in [the manual](figures-of-earlier-builds.md#fetches-beside-their-floors). The prototype, with the fourth release and other seeds, had a p99 of 1,826 ms where this has 1,727.

@@ -102,7 +102,7 @@ The middle column also had the ledger's first version, which held the second dia
 
 ## The whole fleet
 
-The swarm of [the manual](../docs/figures.md#the-fleet), on 32 cores, with the builds alternating; seeds 31, 32 and 33. The second has many other changes too.
+The swarm of [the manual](figures-of-earlier-builds.md#the-fleet), on 32 cores, with the builds alternating; seeds 31, 32 and 33. The second has many other changes too.
 
 | | 9fcb6a9 | 5f9f75c |
 |---|---|---|

@@ -104,7 +104,7 @@ The start alone is over 1% in every run. While a newcomer with no UDP must first
 | The limit against the fetches of 16 real visits | It was below each one's p50 and p99 |
 | A running client | It was the user nobody, with only the privileges over files, and its carriers used CUBIC |
 | The TCP boxes in the simulator and the swarm | Both took the settings and ran without the boxes. They now refuse them |
-| Larchway behind the reassembler and the strict check | [The figures](../docs/figures.md#behind-boxes-that-meddle-with-tcp). VLESS's download collapses behind the reassembler too, since no sender hears of the segments after a hole |
+| Larchway behind the reassembler and the strict check | [The figures](figures-of-earlier-builds.md#behind-boxes-that-meddle-with-tcp). VLESS's download collapses behind the reassembler too, since no sender hears of the segments after a hole |
 
 ## Where the proxy stands
 

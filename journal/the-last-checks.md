@@ -22,7 +22,7 @@ These were seen, and not traced:
 
 ## The simulator and chaos
 
-At 7d546405, 23 of 12,000 seeds from 94000001 failed. At 22c8b2b9, 31 of 12,000 others did, and [Figures](../docs/figures.md#the-promises) sorts them. Seven of those were of kinds that seemed new, and each fails at 7d546405 too.
+At 7d546405, 23 of 12,000 seeds from 94000001 failed. At 22c8b2b9, 31 of 12,000 others did, and [Figures](figures-of-earlier-builds.md#the-promises) sorts them. Seven of those were of kinds that seemed new, and each fails at 7d546405 too.
 
 In the run of chaos, a client replaced a carrier 23 ms after its exit was killed, before it could know of that. The checker counts that dial against the failover.
 

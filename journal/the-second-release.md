@@ -4,7 +4,7 @@ Commit 0c2b00c against d55d350, alternately. Three fixes followed it: d702b26, d
 
 ## The fleet
 
-The command is in [the manual](../docs/figures.md#the-fleet); seeds 31, 32 and 33, on 32 cores.
+The command is in [the manual](figures-of-earlier-builds.md#the-fleet); seeds 31, 32 and 33, on 32 cores.
 
 | | d55d350 | 0c2b00c |
 |---|---|---|
@@ -61,6 +61,6 @@ With the origin 150 ms from the exit, a fetch took 681 ms at p50 against a floor
 
 The first, at 49ac5a6 and 9e12f68, found a client that fell silent with a carrier in hand, and several tests that had been loosened. The second, at 0c2b00c,
 had 12,000 seeds from 97000001, chaos seeds 97001 to 97003, and a client and judge of its own on four machines. It found [a datagram that reached another user after a
-power cut](udp-ports.md#a-power-cut-that-was-too-short), and [a session lost as its standby was upgraded](upgrades.md). [The manual](../docs/figures.md#the-promises) has the counts.
+power cut](udp-ports.md#a-power-cut-that-was-too-short), and [a session lost as its standby was upgraded](upgrades.md). [The manual](figures-of-earlier-builds.md#the-promises) has the counts.
 
 Not traced: `P3.reach` in chaos 97001; `P2.streams`, `P4.abandon` and `P5.apart` in 97002; `censor` 97001639, 97002055 and 97002119; `chaos` 97001588 and 97002275; `weather` 97000713.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-In [the storm](../docs/figures.md#the-fleet), fetch p99 over all users was about 315 ms through the faults, and 1.0 to 1.3 s while they arrive. We wanted 300 ms and 0.7 s.
+In [the storm](figures-of-earlier-builds.md#the-fleet), fetch p99 over all users was about 315 ms through the faults, and 1.0 to 1.3 s while they arrive. We wanted 300 ms and 0.7 s.
 
 ## Through the faults
 

@@ -28,7 +28,7 @@ The first try made fetches worse than VLESS's. The carriers for short flights to
 Leaving out copies saved only about 2% of the bytes.
 
 On a steady link at 30% loss, the bursts of a session's own carriers made the delay swing by 19 ms. A full cushion there raised the download from 4.3 to 5.4 Mbit/s and fetch p99 from 0.75 to 1.1 s (two runs each). So the cushion shrinks with loss.
-[Figures](../docs/figures.md#where-udp-is-blocked) has all six recordings.
+[Figures](figures-of-earlier-builds.md#where-udp-is-blocked) has all six recordings.
 
 ## Beside a neighbour: tried, and taken out
 

@@ -43,7 +43,7 @@ One possible cause is still there: a relay that moves its own address drops its 
 The simulation was kind in two ways. Its runs ended before any new account could become a senior, and informers were never asked to try an address. They now are, with one honest account in five online. That took `patient` from 99.5% to 99.2%, and `hoard` from 96.8% to 96.5%.
 It still knows of every burn by the next round, even in a cell whose members are all offline. One round a day is not kind: with twelve, 98% and not 86% are served on day 7, at an eighth of the size.
 
-Of my four censors, three did little harm; [the manual](../docs/figures.md#cells) has their figures. The fourth, `veteran`, enrols 100 accounts a day and lets each sleep for 130 days. These are the shares served in days 161 to 240, at an eighth of the size.
+Of my four censors, three did little harm; [the manual](figures-of-earlier-builds.md#cells) has their figures. The fourth, `veteran`, enrols 100 accounts a day and lets each sleep for 130 days. These are the shares served in days 161 to 240, at an eighth of the size.
 
 | Design | `veteran`: all; older | `sleep`, enrolling: all; older |
 |---|---|---|

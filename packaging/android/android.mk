@@ -1,4 +1,4 @@
-# "make apk" writes the Android app to dist/. See docs/use/android.md.
+# "make apk" writes the Android app to dist/. See docs/operate/clients.md.
 .PHONY: apk
 apk:
 	packaging/android/build.sh $(version) dist

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Usage: packaging/android/build.sh VERSION FOLDER
-# Builds the Android app into FOLDER. "make apk" calls it, and docs/use/android.md lists its variables.
+# Builds the Android app into FOLDER. "make apk" calls it, and docs/operate/clients.md lists its variables.
 set -euo pipefail
 version=$1
 mkdir -p "$2"

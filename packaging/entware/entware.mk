@@ -1,4 +1,4 @@
-# "make entware" writes the client's packages for Keenetic routers to dist/entware. See docs/use/keenetic.md.
+# "make entware" writes the client's packages for Keenetic routers to dist/entware. See docs/operate/clients.md.
 
 DIST ?= dist
 KEENETICS ?= aarch64 mips mipsel

@@ -11,7 +11,7 @@ cd "$2"
 android="Android=larchway-$version.apk"
 if [[ ! ${KEYSTORE-} ]]; then
 	android="Android (test build)=larchway-$version-test.apk"
-	echo "KEYSTORE is not set, so this Android app can never be updated. See docs/use/android.md before you hand it out." >&2
+	echo "KEYSTORE is not set, so this Android app can never be updated. See docs/operate/clients.md before you hand it out." >&2
 fi
 # A page has room for 16. The other files are beside these, and named in SHA256SUMS.
 offers=(

@@ -1,4 +1,4 @@
-# "make release" builds every download, and gathers them in dist/release/VERSION. See docs/operate/addresses.md.
+# "make release" builds every download, and gathers them in dist/release/VERSION. See docs/operate/clients.md.
 
 # The address at which dist/release will be served.
 DOWNLOADS_URL ?= https://example.org/larchway
