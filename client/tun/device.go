@@ -11,7 +11,7 @@ import (
 
 // Rules send chosen destinations outside the tunnel, or nowhere. The zero value tunnels
 // everything. Its Add takes patterns, its Read a rules file and its ReadList a published
-// list, as docs/use/client.md describes them. Its field Default is for what no rule matches.
+// list, as docs/use/rules.md describes them. Its field Default is for what no rule matches.
 type Rules = rules.Set
 
 // What a rule can do.
