@@ -109,7 +109,9 @@ func TestSixLastShotsReachASlowOrLossyUplink(t *testing.T) {
 		o := mixedOutage{"lossy", 300 * second, int(run % 2), "block-udp=false", behindCDN}
 		score := must(Row{network: o.network, play: o.play}.Try(run/2, false, Options{}))
 		expired := score.Samples[Expiries][0] > 0
-		if !expired && len(score.Broken) > 0 {
+		if expired {
+			testkit.KnownFailure(t, "with two uplinks at 30% loss, a session can expire after an outage of 300 s if the CDN is blocked", "the session expired")
+		} else if len(score.Broken) > 0 {
 			t.Errorf("run %d broke %v", run, score.Broken)
 		}
 		return expired
@@ -118,6 +120,6 @@ func TestSixLastShotsReachASlowOrLossyUplink(t *testing.T) {
 
 // Only four dials fit after the five minutes, and there are six ways. The outage of 297 s above is this test's ceiling.
 func TestEachUplinkReachesEachSortOfRelayAfterFiveWholeMinutes(t *testing.T) {
-	testkit.KnownIssue(t, `the session expired on`, "with two uplinks, a session can expire if UDP and one sort of relay are blocked in an outage of over 297 s")
+	testkit.KnownLimit(t, `the session expired on`, "with two uplinks, a session can expire if UDP and one sort of relay are blocked in an outage of over 297 s")
 	mixedOutage{"clean", 300 * second, 0, "block-udp=true", behindCDN}.outlast(t)
 }

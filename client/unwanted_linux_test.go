@@ -1,0 +1,28 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"larchway.example/larchway/internal/base/testkit"
+	ft "larchway.example/larchway/internal/front/fronttest"
+)
+
+func TestBytesThatAClosedProgramMissedAreLoggedThoughItsServerEndsCleanly(t *testing.T) {
+	testkit.KnownIssue(t, `^no reset was logged$`, "no reset is logged if a server's last bytes come after their program has closed")
+	p := startProxy(t)
+	near, far := pipe(t, p.Client)
+	ft.Send(t, far, "linelate")
+	ft.Expect(t, near, "linelate")
+	testkit.Check(t, near.Close())
+	_ = near.Abandon(4) // as a proxy does whose program read only so much
+	testkit.Check(t, far.Close())
+	select {
+	case e := <-p.resets:
+		if e.DownDelivered != 4 {
+			t.Errorf("the program got 4 bytes; the event says %+v", *e.Reset)
+		}
+	case <-time.After(time.Second):
+		t.Error("no reset was logged")
+	}
+}
