@@ -21,6 +21,7 @@ An entry is *current* if no later one overturns its decision or finding. Otherwi
 | [Storms and links after the work on phones](storms-after-one-controller.md) | What one controller, skipping and the new dialer gained and cost | Current |
 | [Storms, links and people beside the fourth release](phones-beside-the-fourth-release.md) | What the changes for proxies, neighbours and newcomers gained and cost | Current |
 | [The last checks](the-last-checks.md) | Records of requests, seeds and chaos on the mended code, and what was not traced | Current |
+| [Limits and their tests](limits-and-their-tests.md) | Which former known issues no design can rule out, where the manual states each, and its test | Current |
 | [Where the open bugs are discussed](open-bugs.md) | The entry for each known issue that a search does not find | Current |
 
 | The session | Subject | Status |

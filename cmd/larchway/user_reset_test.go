@@ -57,7 +57,7 @@ func TestASeizureForgivesNoUseAtOtherExits(t *testing.T) {
 }
 
 func TestASeizureForgivesNoUseAfterAnEarlierReleasesReset(t *testing.T) {
-	testkit.KnownIssue(t, `it is served again`, "a seizure forgives what an account has used at other exits since a reset by an earlier release")
+	testkit.KnownLimit(t, `it is served again`, "a seizure forgives what an account has used at other exits since a reset by an earlier release")
 	seizeAfterAReset(t, func(d *desk) {
 		a := testkit.Must(authority.Open("net"))
 		defer a.Close()

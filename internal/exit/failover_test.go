@@ -324,7 +324,7 @@ func TestKillBothAndRestartOnlyTheStandby(t *testing.T) {
 
 func TestStreamsEndSoonIfBothExitsDieAndOnlyTheStandbyReturns(t *testing.T) {
 	testkit.Long(t)
-	testkit.KnownIssue(t, `not reported lost: .*deadline`, "if both of a session's exits die unseen and the primary stays away, open streams hang for up to six minutes")
+	testkit.KnownLimit(t, `not reported lost: .*deadline`, "if both of a session's exits die unseen and the primary stays away, open streams hang for up to six minutes")
 	r := startTrial(t, testbed.Sockets, 2, load.Mix{Echoes: 1})
 	_, standby := r.killBoth()
 	r.must(standby.Start())
@@ -333,7 +333,7 @@ func TestStreamsEndSoonIfBothExitsDieAndOnlyTheStandbyReturns(t *testing.T) {
 
 func TestKillAllAndRestartOnlyAThirdExit(t *testing.T) {
 	testkit.Long(t)
-	testkit.KnownIssue(t, `not reported lost: .*deadline`, "if both of a session's exits die unseen and the primary stays away, open streams hang for up to six minutes")
+	testkit.KnownLimit(t, `not reported lost: .*deadline`, "if both of a session's exits die unseen and the primary stays away, open streams hang for up to six minutes")
 	r := startTrial(t, testbed.Sockets, 3, load.Mix{Echoes: 1})
 	primary, standby := r.primary(), r.standby()
 	third := r.bed.Exits[slices.IndexFunc(r.bed.Exits, func(x *testbed.Node) bool { return x != primary && x != standby })]

@@ -158,7 +158,7 @@ func TestAnOpenUploadGetsItsAnswerBesideAClosedOne(t *testing.T) {
 var unseen = placement{to: "172.17.0.1", contained: true, noProcess: true}
 
 func TestAGreetingCostsAClosedUploadNothingThoughItsSocketCannotBeSeen(t *testing.T) {
-	testkit.KnownIssue(t, `bytes came, and then`, "an answer after the close cuts the upload of a program whose socket the client cannot see")
+	testkit.KnownLimit(t, `bytes came, and then`, "an answer after the close cuts the upload of a program whose socket the client cannot see")
 	if !ranOnOwnMachine(t) {
 		c, app, p := unseen.pair(t)
 		greetClosedUpload(t, c, app, p)
@@ -166,7 +166,7 @@ func TestAGreetingCostsAClosedUploadNothingThoughItsSocketCannotBeSeen(t *testin
 }
 
 func TestAResetWaitsForAReaderWhoseSocketCannotBeSeen(t *testing.T) {
-	testkit.KnownIssue(t, `the reset came behind unread bytes`, "Node.js can take a cut for a clean end if the client cannot see its socket")
+	testkit.KnownLimit(t, `the reset came behind unread bytes`, "Node.js can take a cut for a clean end if the client cannot see its socket")
 	if !ranOnOwnMachine(t) {
 		c, _, p := unseen.pair(t)
 		cutUnreadDownload(t, c, p)

@@ -9,7 +9,7 @@ import (
 )
 
 func TestAWriteAfterACutFailsThoughMuchIsUnread(t *testing.T) {
-	testkit.KnownIssue(t, `a write succeeded`, "a program that has read over 16 KiB and left over 1 KiB unread learns of a cut only once it reads on, or at its second write")
+	testkit.KnownLimit(t, `a write succeeded`, "a program that has read over 16 KiB and left over 1 KiB unread learns of a cut only once it reads on, or at its second write")
 	c, _, p := paired(t)
 	needSockDiag(t, c)
 	testkit.Check(t, c.SetDeadline(time.Now().Add(time.Minute)))
@@ -34,7 +34,7 @@ func TestAWriteAfterACutFailsThoughMuchIsUnread(t *testing.T) {
 }
 
 func TestAResetDoesNotWaitForAGreetingThatHasJustCome(t *testing.T) {
-	testkit.KnownIssue(t, `a write would have succeeded`, "a write after a cut succeeds if all that its program has left unread came in the last 200 ms")
+	testkit.KnownLimit(t, `a write would have succeeded`, "a write after a cut succeeds if all that its program has left unread came in the last 200 ms")
 	if took := quickestCut(t, 0); took >= 400*time.Millisecond {
 		t.Errorf("the reset was held for %v, where 200 ms is usual", took)
 	} else if took >= 100*time.Millisecond {

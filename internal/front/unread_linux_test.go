@@ -11,7 +11,7 @@ import (
 
 // A program's kernel resets at such a close, and drops whatever our window has kept back.
 func TestAProgramThatClosesWithBytesUnreadLosesNothingThatItWrote(t *testing.T) {
-	testkit.KnownIssue(t, `bytes that it wrote`, "a program that closes with bytes unread can lose what its own kernel had not yet sent")
+	testkit.KnownLimit(t, `bytes that it wrote`, "a program that closes with bytes unread can lose what its own kernel had not yet sent")
 	c, app, p := paired(t)
 	ft.Send(t, p.Down(), "hello")
 	ft.Expect(t, c, "h")

@@ -15,7 +15,7 @@ import (
 
 // With no change, this is the kill of any young client, whose next process is promised a dial.
 func TestAChangeOfAddressInTheMomentBeforeAKillKeepsTheLimitWhileADialIsPromised(t *testing.T) {
-	testkit.KnownIssue(t, `P5.six: 7 new`, "a change of address in the last second before a client stops, with two to four dials in its last minute, can make the next process's first dial a seventh flow")
+	testkit.KnownLimit(t, `P5.six: 7 new`, "a change of address in the last second before a client stops, with two to four dials in its last minute, can make the next process's first dial a seventh flow")
 	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
 		f := w.fetch(endless)
 		w.Run(15 * second)

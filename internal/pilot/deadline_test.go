@@ -245,7 +245,7 @@ func TestTheLastCallLeavesNoGapOnEitherTransport(t *testing.T) {
 
 // A SYN's answer, a second's gap and a handshake over UDP must all fit in the last 4.7 s.
 func TestTheLastCallReachesANetworkSlowerThanASecond(t *testing.T) {
-	testkit.KnownIssue(t, `the state is expired`, "an outage of over 296 s can expire the session if it ends on a network with a round trip of over a second")
+	testkit.KnownLimit(t, `the state is expired`, "an outage of over 296 s can expire the session if it ends on a network with a round trip of over a second")
 	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
 		w.comesBackAs(299*second, "block-udp=true rtt=1300ms", false)
 		return w.mustFetch(1000, 90*second)
@@ -274,7 +274,7 @@ func (w *world) losesUDPInAnOutageOf(d time.Duration) time.Duration {
 }
 
 func TestTheLastCallGetsThroughASlowLinkThatHasLostUDP(t *testing.T) {
-	testkit.KnownIssue(t, `the state is expired`, "if UDP is blocked during an outage of 300 s, a session can expire on a link with a round trip of 800 ms or more")
+	testkit.KnownLimit(t, `the state is expired`, "if UDP is blocked during an outage of 300 s, a session can expire on a link with a round trip of 800 ms or more")
 	seeds(t, "clean,rtt=900ms", func(_ *testing.T, w *world) time.Duration {
 		w.losesUDPInAnOutageOf(300 * second)
 		return w.mustFetch(1000, 80*second)

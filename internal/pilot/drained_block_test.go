@@ -14,7 +14,7 @@ import (
 
 // A relay moves only on its users' complaints.
 func TestARelayThatIsBlockedAsItRestartsIsBlamed(t *testing.T) {
-	testkit.KnownIssue(t, missedGoal, "a relay that is blocked just as it is restarted with SIGTERM moves only once its users need it again")
+	testkit.KnownLimit(t, missedGoal, "a relay that is blocked just as it is restarted with SIGTERM moves only once its users need it again")
 	w := newWorldOf(t, "clean", 0, 12).settle()
 	addr := w.Pilot.Links()[0].Addr()
 	w.DrainRelay(addr)

@@ -264,7 +264,7 @@ func TestAnIdleClientKeepsAPrimaryThatOneOfItsRelaysReaches(t *testing.T) {
 }
 
 func TestAFailoverNeedsNoDialThoughNoExitAnswersAtFirst(t *testing.T) {
-	testkit.KnownIssue(t, `P3.no-dial`, "a failover can cost a dial if no exit at all answers for 6 s")
+	testkit.KnownLimit(t, `P3.no-dial`, "a failover can cost a dial if no exit at all answers for 6 s")
 	w := newWorld(t, "clean", 1)
 	w.busy()
 	w.Run(time.Minute)
@@ -283,7 +283,7 @@ func TestAFailoverNeedsNoDialThoughNoExitAnswersAtFirst(t *testing.T) {
 
 // The primary names two relays, and the one that the client dials is cut off next.
 func TestAFailoverNeedsNoDialThoughThePartitionSpreads(t *testing.T) {
-	testkit.KnownIssue(t, `stream reset \(failover\)|^1 failover events`, "a failover can cost a dial if a partition spreads to the relay that the client has just dialled")
+	testkit.KnownLimit(t, `stream reset \(failover\)|^1 failover events`, "a failover can cost a dial if a partition spreads to the relay that the client has just dialled")
 	w := newWorld(t, "clean", 1)
 	f := w.fetch(endless)
 	w.Run(10 * second)
@@ -324,7 +324,7 @@ func TestARestartedStandbyGetsItsCopyBack(t *testing.T) {
 
 // The dial would have saved every stream, had that relay not been blocked, and only a dial can show that it is.
 func TestAFailoverNeedsNoDialThoughTheOnlyDetourIsBlocked(t *testing.T) {
-	testkit.KnownIssue(t, `dial events, want|P3.no-dial`, "a failover costs a dial if the only relay that reaches the primary is blocked for the client")
+	testkit.KnownLimit(t, `dial events, want|P3.no-dial`, "a failover costs a dial if the only relay that reaches the primary is blocked for the client")
 	w := newWorld(t, "clean", 1)
 	w.busy()
 	w.Run(time.Minute)

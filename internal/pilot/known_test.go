@@ -41,7 +41,7 @@ func TestServiceReturnsSoonWhileSomeRelayWorks(t *testing.T) {
 
 func TestAClientThatSavesDataAbandonsAFrozenSpare(t *testing.T) {
 	t.Parallel()
-	testkit.KnownIssue(t, missedGoal+`|P4.abandon`, "with --save-data, a spare that freezes beside a trickle is not abandoned within 3 s")
+	testkit.KnownLimit(t, missedGoal+`|P4.abandon`, "with --save-data, a spare that freezes beside a trickle is not abandoned within 3 s")
 	w := newWorld(t, "clean", 1)
 	w.SaveData = true
 	w.Restart()

@@ -11,7 +11,7 @@ import (
 // An exit that has lost power looks like one that is cut off, for which the client must wait.
 func TestASessionIsSoonReportedLostWhenItsExitsLosePower(t *testing.T) {
 	t.Parallel()
-	testkit.KnownIssue(t, missedGoal, "if both of a session's exits die unseen and the primary stays away, open streams hang for up to six minutes")
+	testkit.KnownLimit(t, missedGoal, "if both of a session's exits die unseen and the primary stays away, open streams hang for up to six minutes")
 	lost := func(w *world, limit time.Duration) time.Duration {
 		return w.untilLate(limit, 365*second, "end of the session", func() bool {
 			return w.count(report.SessionLost)+w.count(report.SessionExpired) > 0

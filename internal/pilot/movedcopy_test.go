@@ -158,14 +158,14 @@ func (w *world) outlivesTwoCrashes(crash func(sim.Exit), gap time.Duration) {
 }
 
 func TestAnAbsentClientsSessionOutlivesTwoCrashesASecondApart(t *testing.T) {
-	testkit.KnownIssue(t, `^1 session_lost events`, "a session is lost if both its exits crash within about 3 s while its client is away")
+	testkit.KnownLimit(t, `^1 session_lost events`, "a session is lost if both its exits crash within about 3 s while its client is away")
 	w := newWorld(t, "clean", 1)
 	w.busy()
 	w.outlivesTwoCrashes(sim.Exit.Crash, second)
 }
 
 func TestACopyIsNotPassedOnToAnExitOfAnEarlierRelease(t *testing.T) {
-	testkit.KnownIssue(t, `^1 session_lost events`, "until all exits are upgraded, an absent client's session can be lost if both its exits crash in turn")
+	testkit.KnownLimit(t, `^1 session_lost events`, "until all exits are upgraded, an absent client's session can be lost if both its exits crash in turn")
 	for seed := range uint64(6) {
 		w := newWorld(t, "clean", seed)
 		w.busy()

@@ -65,7 +65,7 @@ func TestAFreezeIsNoticedInTimeBehindALongQueue(t *testing.T) {
 
 // No round trip can then show that a carrier worked within the last three seconds.
 func TestAFreezeIsNoticedInTimeOnAnyRoute(t *testing.T) {
-	testkit.KnownIssue(t, missedGoal+`|P4.abandon`, "while every round trip takes over 2.3 s, a frozen carrier can be abandoned a round trip late")
+	testkit.KnownLimit(t, missedGoal+`|P4.abandon`, "while every round trip takes over 2.3 s, a frozen carrier can be abandoned a round trip late")
 	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration { return w.freezesAtARoundTripOf("3s") })
 }
 

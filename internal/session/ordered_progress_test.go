@@ -187,7 +187,7 @@ func TestOrderedPathBesideAbandonedOnesIsLone(t *testing.T) {
 
 // What was on its way at the old rate must first cross at the new one.
 func TestOrderedStreamsMoveWhenTheLinkSlowsManyTimesOver(t *testing.T) {
-	testkit.KnownIssue(t, testkit.MissedGoal, "on tls, streams can stand for over 5 s when a busy link suddenly becomes 20 or more times slower")
+	testkit.KnownLimit(t, testkit.MissedGoal, "on tls, streams can stand for over 5 s when a busy link suddenly becomes 20 or more times slower")
 	w := world(t, "clean", 1)
 	p := w.ConnectBy(session.Ordered, 1)
 	p.Transfer(false)

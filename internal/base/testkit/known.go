@@ -37,6 +37,13 @@ func KnownIssue(t testing.TB, failure, issue string) {
 	t.Skipf("%s%s", reportOutcome(t, outcome, issue), out)
 }
 
+// KnownLimit is KnownIssue for a limit that no design can rule out. The manual states it on
+// the page that it concerns, and journal/limits-and-their-tests.md says which page that is.
+func KnownLimit(t testing.TB, failure, limit string) {
+	t.Helper()
+	KnownIssue(t, failure, "(a limit) "+limit)
+}
+
 // Remark logs something that KnownIssue does not take for a failure.
 func Remark(t testing.TB, format string, args ...any) {
 	_, _ = fmt.Fprintf(t.Output(), format+"\n", args...)

@@ -286,7 +286,7 @@ func TestThePortsThatAnEarlierReleaseUsedLastRest(t *testing.T) {
 }
 
 func TestAFlowHearsAStrangerAfterAnUpgradeFromAnEarlierRelease(t *testing.T) {
-	testkit.KnownIssue(t, `heard only the server`, "at an exit that has run an earlier release, a UDP flow hears only the addresses and ports that it has sent to, so TFTP fails")
+	testkit.KnownLimit(t, `heard only the server`, "at an exit that has run an earlier release, a UDP flow hears only the addresses and ports that it has sent to, so TFTP fails")
 	e, _ := afterAnEarlierRelease(t) // which used no port
 	server, stranger := listenUDP(t), listenUDP(t)
 	c := place(t, e, 1, server)

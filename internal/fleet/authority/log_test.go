@@ -216,7 +216,7 @@ func TestAMirrorThatAnEarlierReleaseRemovedDoesNotReturnWithABackup(t *testing.T
 
 // The second release signed nothing when the mirrors changed, so both copies are of one revision.
 func TestAMirrorThatTheSecondReleaseRemovedDoesNotReturnWithABackup(t *testing.T) {
-	testkit.KnownIssue(t, `^the removed mirror is back$`, "a mirror that the second release removed can come back with a backup from before that")
+	testkit.KnownLimit(t, `^the removed mirror is back$`, "a mirror that the second release removed can come back with a backup from before that")
 	restoreAfterRemovingAMirror(t, 0)
 }
 

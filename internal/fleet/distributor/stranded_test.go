@@ -54,7 +54,7 @@ func (w *world) expectAtMostExpired(most int, users []*user) {
 }
 
 func TestNoSessionExpiresThoughMoreAreCutOffThanCanBeLentAnAddress(t *testing.T) {
-	testkit.KnownIssue(t, `was cut off for`, "sessions expire if informers cut off more at once than there are addresses to lend")
+	testkit.KnownLimit(t, `was cut off for`, "sessions expire if informers cut off more at once than there are addresses to lend")
 	w := newWorld(t, 1)
 	w.core.config.PerDay = len(w.core.bought) + 40
 	w.besiege(6*time.Minute, w.users[:20]...)
@@ -125,7 +125,7 @@ func TestADeadRelaysAccountsShareAnAddressIfThereIsNoRoom(t *testing.T) {
 }
 
 func TestNewcomersAreServedThoughOnlyAnOlderCellIsLeft(t *testing.T) {
-	testkit.KnownIssue(t, `was cut off for`, "if a relay dies and the others have no room, its accounts get no address while all the cells that are left hold older accounts")
+	testkit.KnownLimit(t, `was cut off for`, "if a relay dies and the others have no room, its accounts get no address while all the cells that are left hold older accounts")
 	w := newWorldOf(t, 1, size{0, 2, 1})
 	w.enrolInTurn(2)
 	w.relays[1].down = true

@@ -274,7 +274,7 @@ func TestAColdStartGivesRelaysTheirSay(t *testing.T) {
 }
 
 func TestARevocationOutlivesTheDisksOfAllNodes(t *testing.T) {
-	testkit.KnownIssue(t, `the account works again`, "if every exit loses its disk and no relay that runs has kept its own, revoked accounts work until \"fleet sync\"")
+	testkit.KnownLimit(t, `the account works again`, "if every exit loses its disk and no relay that runs has kept its own, revoked accounts work until \"fleet sync\"")
 	r, exits, rl := withAStoredRevocation(t)
 	r.restartEmpty(exits)
 	r.startRelay(rl.node)

@@ -174,7 +174,7 @@ func TestADeviceKeepsItsPlaceWhileItChangesExits(t *testing.T) {
 }
 
 func TestADeviceOfAnEarlierReleaseKeepsItsPlaceThoughItIsSlowToChangeExits(t *testing.T) {
-	testkit.KnownIssue(t, `had been refused took it after 1\.7\d*s`, "a client of an earlier release that is slow to change exits can lose its place to another device")
+	testkit.KnownLimit(t, `had been refused took it after 1\.7\d*s`, "a client of an earlier release that is slow to change exits can lose its place to another device")
 	expectAPlaceKeptFor(t, 3*time.Second)
 }
 

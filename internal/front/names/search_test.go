@@ -132,7 +132,7 @@ func TestAGuestsOwnSearchDomainRevealsNoName(t *testing.T) {
 
 // Each of these is, byte for byte, a query for a real host such as db.prod.guest.ir, and no look-up can tell them apart.
 func TestASearchThatLooksLikeARealHostRevealsNoName(t *testing.T) {
-	testkit.KnownIssue(t, `^secret\.live\.guest\.ir exists: true$`, "with --tun, a guest that tries a direct search domain first can reveal a name outside .com and .org, in an outage, under a wildcard or through a forwarder")
+	testkit.KnownLimit(t, `^secret\.live\.guest\.ir exists: true$`, "with --tun, a guest that tries a direct search domain first can reveal a name outside .com and .org, in an outage, under a wildcard or through a forwarder")
 	synctest.Test(t, func(t *testing.T) {
 		for exit, guest := range map[Exit]bool{outage{t}: true, &internet{hosts: "secret.live *.guest.ir"}: true, &internet{hosts: "secret.live"}: false} {
 			o := searching(t, rules.Tunnel, "direct ir", exit)
@@ -302,7 +302,7 @@ func TestANameThatTheExitsAnswersDenyLeadsToNoOtherHost(t *testing.T) {
 
 // The third release found each of these. In these conditions nothing tells them from a search that would reveal a name.
 func TestADirectHostThatLooksLikeASearchNeedsNoExit(t *testing.T) {
-	testkit.KnownIssue(t, `^(shop\.com\.cdn\.ir|git\.dev\.isp\.test|api\.app\.bank\.ir) exists: false$`, "with --tun, a direct host that reads as a site with a search domain after it is not found unless the exit has found it")
+	testkit.KnownLimit(t, `^(shop\.com\.cdn\.ir|git\.dev\.isp\.test|api\.app\.bank\.ir) exists: false$`, "with --tun, a direct host that reads as a site with a search domain after it is not found unless the exit has found it")
 	withAndWithoutAnExit(t, "git.dev api.app *.cdn.ir", func(t *testing.T, exit Exit) {
 		o := searching(t, rules.Tunnel, "direct ir\ndirect isp.test", exit)
 		o.expect(true, "shop.com.cdn.ir")
@@ -356,6 +356,6 @@ func TestASearchForALocalNameIsDeniedThoughItsFirstTryWasNotSeen(t *testing.T) {
 }
 
 func TestARealHostThatBeginsWithALocalNameExists(t *testing.T) {
-	testkit.KnownIssue(t, `^nas\.lan\.isp\.test exists: false$`, "with --tun, a host such as nas.lan.corp.example is not found if corp.example is a search domain")
+	testkit.KnownLimit(t, `^nas\.lan\.isp\.test exists: false$`, "with --tun, a host such as nas.lan.corp.example is not found if corp.example is a search domain")
 	searching(t, rules.Tunnel, "", &internet{hosts: "nas.lan.isp.test nas.isp.test"}).expect(true, "nas.lan.isp.test", "nas.isp.test")
 }

@@ -64,7 +64,7 @@ func TestASiteThatAnotherRuleRoutesIsNotNear(t *testing.T) {
 }
 
 func TestAPrivateSubnetThatIsRoutedByMarkIsReached(t *testing.T) {
-	testkit.KnownIssue(t, `^exit status 1$|^with a mark, a datagram for 10\.5\.0\.1:80 left: false`, "with --tun, a private subnet is dropped if a mark sends it to a default route by the usual gateway")
+	testkit.KnownLimit(t, `^exit status 1$|^with a mark, a datagram for 10\.5\.0\.1:80 left: false`, "with --tun, a private subnet is dropped if a mark sends it to a default route by the usual gateway")
 	if !isolate(t) {
 		return
 	}

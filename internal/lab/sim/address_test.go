@@ -217,7 +217,7 @@ func TestASessionThatItsExitNeverHeardExpires(t *testing.T) {
 func TestEverySessionResumesJustBeforeItsDeadline(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
-	testkit.KnownIssue(t, `the session expired or found no relay`, "at 30% loss, up to 1% of sessions expire after an outage of 295 s, and more after 298 s, if relays are blocked too, or UDP is and the address changes")
+	testkit.KnownLimit(t, `the session expired or found no relay`, "at 30% loss, up to 1% of sessions expire after an outage of 295 s, and more after 298 s, if relays are blocked too, or UDP is and the address changes")
 	t.Run("295s", func(t *testing.T) { resumeJustBeforeTheDeadline(t, session.ResumeWindow-5*second, 60, 0) })
 	t.Run("300s", func(t *testing.T) { resumeJustBeforeTheDeadline(t, session.ResumeWindow, 16, 0) })
 }

@@ -15,7 +15,7 @@ func TestAFailoverNeedsNoDialThoughTheStandbyFallsSilentToo(t *testing.T) {
 
 func TestAFailoverNeedsNoDialThoughThePrimaryDiesBehindAPartition(t *testing.T) {
 	t.Parallel()
-	testkit.KnownIssue(t, testkit.MissedGoal, "a client that is about to dial round a partition does so although its primary has just died")
+	testkit.KnownLimit(t, testkit.MissedGoal, "a client that is about to dial round a partition does so although its primary has just died")
 	breaches{clauses: `P3.no-dial`, runs: 1, each: 2}.judgeSeeds(t, "chaos", 591000285)
 }
 
@@ -26,7 +26,7 @@ func TestAWayToThePrimaryIsFoundSoonThoughTheStandbyIsCutOffToo(t *testing.T) {
 
 func TestAPrimaryThatOneRelayStillReachesKeepsItsSession(t *testing.T) {
 	t.Parallel()
-	testkit.KnownIssue(t, testkit.MissedGoal, "a session can leave a primary that is cut off from its standby and from only some of its relays")
+	testkit.KnownLimit(t, testkit.MissedGoal, "a session can leave a primary that is cut off from its standby and from only some of its relays")
 	breaches{clauses: `P3.needed`, runs: 1, each: 2}.judgeSeeds(t, "chaos", 591001723)
 }
 

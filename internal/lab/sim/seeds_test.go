@@ -32,7 +32,7 @@ func TestAnIdleClientKeepsTheLimitThroughTwoChangesOfAddress(t *testing.T) {
 // An unanswered dial has one doubt for its first three seconds, and here both its repeats are moved.
 func TestTwoChangesOfAddressUnderOneDialKeepTheLimit(t *testing.T) {
 	t.Parallel()
-	testkit.KnownIssue(t, testkit.MissedGoal, "two changes of address within 3 s, under a dial that gets no answer, can make a later dial a seventh flow")
+	testkit.KnownLimit(t, testkit.MissedGoal, "two changes of address within 3 s, under a dial that gets no answer, can make a later dial a seventh flow")
 	breaches{clauses: `P5.six`, runs: 2, each: 1}.judgeSeeds(t, "censor", 201002870, 911652)
 }
 

@@ -43,7 +43,7 @@ func longestThrottledStall(t *testing.T, seed uint64) (longest time.Duration) {
 func TestStreamsMoveOnALoneTLSCarrierAtHeavyLoss(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
-	testkit.KnownIssue(t, testkit.MissedGoal, "at 30% loss, a stream on a lone tls carrier can stand for over 5 s, above all with a long round trip, fades or no TCP helper")
+	testkit.KnownLimit(t, testkit.MissedGoal, "at 30% loss, a stream on a lone tls carrier can stand for over 5 s, above all with a long round trip, fades or no TCP helper")
 	known := breaches{clauses: `P4.progress|recovery.steady: .*had just restarted`, runs: 18, each: 4, stall: 25 * second}
 	known.judgeSweep(t, "censor", 600, Options{Network: "lossy,rtt=300ms,burst=50ms,block-udp=true; 12s: reset", Length: 15 * time.Second})
 }

@@ -79,7 +79,7 @@ func TestPongsFromBeforeARevivalGiveACarrierNoMoreTime(t *testing.T) {
 
 // Behind a proxy that ends TCP, only its pongs speak for such a carrier. It must at least outlast the round trips under 2 s.
 func TestATLSCarrierIsKeptWhileItsQueueGrows(t *testing.T) {
-	testkit.KnownIssue(t, `it was abandoned at a round trip of 2(\.2)?s`, "behind a proxy that ends TCP, a busy tls carrier can be abandoned for a moment when its relay stands for a second or two")
+	testkit.KnownLimit(t, `it was abandoned at a round trip of 2(\.2)?s`, "behind a proxy that ends TCP, a busy tls carrier can be abandoned for a moment when its relay stands for a second or two")
 	for seed := range uint64(50) {
 		lives := download(seed)
 		for _, rtt := range []time.Duration{100, 600, 2000, 2200, 100} {
