@@ -71,7 +71,7 @@ func TestASmallRelayKnowsThatItIsBurnedUntilItIsReached(t *testing.T) {
 }
 
 func TestASmallRelayKnowsThatItIsBurnedThoughNobodyHasTriedTCP(t *testing.T) {
-	expectABurnKnownUntilItEnds(t, func(c *crowd) { c.pass(trialTime + ReviewEvery) })
+	expectABurnKnownUntilItEnds(t, func(c *crowd) { c.pass(PortTrial + ReviewEvery) })
 }
 
 // expectABurnKnownUntilItEnds has three users lose their quic carriers. What then happens must settle that it is a burn.

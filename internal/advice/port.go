@@ -1,6 +1,7 @@
 package advice
 
 import (
+	"slices"
 	"time"
 
 	"larchway.example/larchway/internal/carrier"
@@ -10,9 +11,11 @@ import (
 // So the relay leaves tls unrated for a while, and the clients that have complained dial it once.
 // See journal/bugs/a-closed-udp-port-burns.md.
 
+// PortTrial is the longest that they have for it. A client that has just started needs that: its dials are spent
+// for a minute, and it may then dial a spare, and this relay once more over UDP, before it tries TCP.
+const PortTrial = 75 * time.Second
+
 const (
-	// trialTime is the longest that they have for it. A client that has just started needs that, since its dials are spent.
-	trialTime = 55 * time.Second
 	// dialsReturn is how old a carrier must be for its client to be likely to have a dial to spare.
 	dialsReturn = time.Minute
 	// loneDial is long enough for one such client, on a lossy link.
@@ -75,8 +78,10 @@ func (p *udpPort) awaitsDials(now time.Duration) bool { return !p.onTrial || now
 
 // endReview begins a trial, shortens it or forgets it. The more clients may dial, the sooner one of them does.
 func (p *udpPort) endReview(now time.Duration) {
-	ends := now + trialTime
-	if p.triers > 0 {
+	ends := now + PortTrial
+	// Only a relay that has had users is in a hurry. One that has just started may be tried over UDP first.
+	hadUsers := slices.Contains(p.joined[:], true)
+	if hadUsers && p.triers > 0 {
 		ends = now + leastTrial + loneDial/time.Duration(p.triers)
 	}
 	if p.onTrial {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/carrier"
 )
 
@@ -62,7 +63,7 @@ func TestAUDPPortThatIsClosedLaterIsNoBurn(t *testing.T) {
 		{1, 2 * time.Minute, 15 * time.Second},
 		{12, time.Minute, 4 * time.Second},
 		{600, time.Minute, 1500 * time.Millisecond},
-		{12, 10 * time.Second, 50 * time.Second}, // their starts have spent their dials
+		{12, 10 * time.Second, 70 * time.Second}, // their starts have spent their dials
 	} {
 		c := loseUDP(t, story.users, story.age)
 		c.wantNoBurnFor(story.firstDial)
@@ -91,9 +92,23 @@ func TestABurnWaitsForDialsOverTCPTheLessTheMoreUsersItHits(t *testing.T) {
 
 func TestACrowdOfNewClientsDoesNotWaitOutATrial(t *testing.T) {
 	c := loseUDP(t, 40, 10*time.Second)
-	if took := c.burnsAfter(trialTime); took > 5*time.Second {
+	if took := c.burnsAfter(PortTrial); took > 5*time.Second {
 		t.Errorf("the burn took %v", took)
 	}
+}
+
+func TestAUDPPortThatIsClosedUnderACrowdOfNewClientsIsNoBurn(t *testing.T) {
+	testkit.KnownIssue(t, `it is burned at 1[6-9](\.\d+)?s`, "a relay does not keep over 16 new users waiting for a trial of its UDP port")
+	c := loseUDP(t, 40, 10*time.Second)
+	c.wantNoBurnFor(50 * time.Second)
+}
+
+func TestACrowdOfNewClientsFindsThatAPortWasNeverOpen(t *testing.T) {
+	c := newCrowd(t)
+	c.complain(here, carrier.QUIC, 600)
+	c.wantNoBurnFor(70 * time.Second)
+	c.tryTCP(here)
+	c.wantNoBurnFor(2 * untried)
 }
 
 func TestABurnDoesNotWaitOnceTCPHasFailed(t *testing.T) {

@@ -183,11 +183,21 @@ func TestAnAddressThatNobodyEverReachesIsBurned(t *testing.T) {
 	if c.want(here, Blocked, false); c.verdicts(here)[carrier.TLS] != Unknown {
 		t.Error("clients are not left to try the other kind")
 	}
-	c.pass(untried / 2)
-	c.want(here, Blocked, true)
 	c.complain(here, carrier.TLS, 2)
 	if c.pass(ReviewEvery); c.verdicts(here)[carrier.TLS] != Blocked {
 		t.Error("clients are not warned of the other kind, though it has failed too")
+	}
+	c.pass(untried/2 - ReviewEvery)
+	c.want(here, Blocked, true)
+}
+
+func TestAnAddressThatNobodyEverReachesIsBurnedThoughNobodyTriesTCP(t *testing.T) {
+	c := newCrowd(t)
+	c.complain(here, carrier.QUIC, 5)
+	c.pass(75*time.Second + ReviewEvery)
+	c.want(here, Blocked, true)
+	if c.verdicts(here)[carrier.TLS] != Blocked {
+		t.Error("clients are not warned of the other kind")
 	}
 }
 
@@ -437,7 +447,7 @@ func TestOneBriefTLSCarrierShowsThatAClosedUDPPortIsNoBurn(t *testing.T) {
 	c := newCrowd(t)
 	c.pass(5 * untried) // the first clients come late
 	c.complain(here, carrier.QUIC, 5)
-	c.pass(trialTime / 2)
+	c.pass(PortTrial / 2)
 	c.want(here, Blocked, false)
 	c.tally.Ended(c.join(here, carrier.TLS, 1000).id)
 	c.holders = nil

@@ -25,7 +25,7 @@ At first the trial was only for a port that had never been open, since it would 
 | Any client, on any network, is heard over UDP | Burned, at once. The port is open. |
 | That network complains of tls too | Burned, at once. This is so wherever busy users have tls carriers. |
 | That network is heard over TCP | The port is closed, until somebody is heard over UDP again. |
-| None of these | Burned after 2 s + 30 s / n, where n clients have complained and have carriers older than a minute. With none, after 55 s. If that is more, n is the number who have complained, less 16 |
+| None of these | Burned after 2 s + 30 s / n, where n clients have complained and have carriers older than a minute. With none, after 75 s, which was 55 s at first. If that is more, n is the number who have complained, less 16 |
 
 The times come from the simulator. These are the seconds from the advice to the client's join over TCP, in 24 seeds each:
 
@@ -55,6 +55,27 @@ A censor that blocks only UDP at one address, for all its users, no longer makes
 That first design failed `TestSiege`, whose 40 clients are all new: the burned relay served nobody again within the run's 20 s. A crowd's wait costs more than a spare address, so the long trial is now only for up to 16 users.
 That number is a judgement, and no measurement chose it.
 
-**What is left.** A larger crowd of clients that are all in their first minute can make the relay spend one spare on a closed port. If no client dials in time, as those of the fourth release never do, the relay still spends one spare.
+## The trial raced the clients' minute
+
+The tester's case later failed in 3 runs of 8. In each, two or more new clients had complained within their first 5 s, and the relay's 55 s ended before any of them had dialled TCP.
+The 55 s had come from a client that was 15 s old, which was our wrong guess at the worst case. These are the seconds from a complaint during the start to the dial over TCP, in 200 seeds each on `clean` and `lossy`, of which 234 met the port:
+
+| The relay is advised as | Seconds |
+|---|---|
+| Nothing more | 54 to 57, or under 4 if the start left a dial |
+| Lately started, so that the client first tries UDP again | 56 to 63 |
+
+A relay whose first word from any client is a complaint says that it has restarted, so the second row is the usual one for a port that was never open. On real processes a client may also dial a missing spare first, which we reckon at 8 s more.
+
+| Option | Why it was taken or not |
+|---|---|
+| Let the client spend its last dial on the trial | Not tried. Every new client that meets a burned relay would then have no dial left for its own outage. |
+| Try TCP first at a relay that has restarted | Not tried. A relay that had only crashed would be joined over TCP alone, and call its UDP port closed. |
+| A trial of 75 s | Taken. Where the address really is blocked, the same dials fail and end the trial, so the 20 s are paid only where nobody tries. |
+| No shorter trial for a crowd, at an address that nobody has ever joined | Taken too. That relay waits a minute before it moves in any case, and the short trial only stopped clients from trying TCP. |
+
+`TestAnAddressThatNobodyEverReachesIsBurned` wanted a move 60 s after complaints about quic alone, which is just what the failing runs showed their relays. It now wants one at 60 s if TCP has failed too, and a second test wants one at 75 s if nobody tries.
+
+**What is left.** Over 16 clients that are all in their first minute can make the relay spend one spare, if its port is closed after they have joined. If no client dials in time, as those of the fourth release never do, the relay still spends one spare.
 
 **Tests.** `port_test.go` in `internal/advice`, `TestAClosedUDPPortIsNoBurn` and `TestAClientWithOneOtherRelayTriesTCPToo`. Two older tests wanted a burn from complaints about quic alone, which is all that a closed port causes. Their clients now fail over TCP as well.
