@@ -74,6 +74,8 @@ A relay whose first word from any client is a complaint says that it has restart
 | A trial of 75 s | Taken. Where the address really is blocked, the same dials fail and end the trial, so the 20 s are paid only where nobody tries. |
 | No shorter trial for a crowd, at an address that nobody has ever joined | Taken too. That relay waits a minute before it moves in any case, and the short trial only stopped clients from trying TCP. |
 
+The case then passed in 16 runs of 16. In three of them fewer than two clients met the port in time for a trial.
+
 `TestAnAddressThatNobodyEverReachesIsBurned` wanted a move 60 s after complaints about quic alone, which is just what the failing runs showed their relays. It now wants one at 60 s if TCP has failed too, and a second test wants one at 75 s if nobody tries.
 
 **What is left.** Over 16 clients that are all in their first minute can make the relay spend one spare, if its port is closed after they have joined. If no client dials in time, as those of the fourth release never do, the relay still spends one spare.
