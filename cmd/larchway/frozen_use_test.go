@@ -38,7 +38,7 @@ func TestFrozenCountsAndResetKeepTheirMeaning(t *testing.T) {
 		lone.reset = terms.Reset
 		return terms
 	}
-	equal(t, "what the fourth release charged", exit.Used(ada()), 2_000_012)
+	equal(t, "what release 0.4 charged", exit.Used(ada()), 2_000_012)
 	exit.Count(ada().ID, 8, 0)
 	equal(t, "with more use", exit.Used(ada()), 2_000_020)
 

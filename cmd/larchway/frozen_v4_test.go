@@ -16,7 +16,7 @@ import (
 	"larchway.example/larchway/internal/fleet/service/api"
 )
 
-// thawShop moves into a copy of the fourth release's samples, and returns the service's registrar.
+// thawShop moves into a copy of release 0.4's samples, and returns the service's registrar.
 func thawShop(t *testing.T) (*desk, *authority.Registrar) {
 	dir := t.TempDir()
 	testkit.Check(t, os.CopyFS(dir, os.DirFS("testdata/v4")))

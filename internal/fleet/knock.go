@@ -21,7 +21,7 @@ func (id *Identity) knock(exit NodeID) string {
 }
 
 // WithFamiliar returns a copy of id whose servers ask no knock of callers at some addresses.
-// Nodes of the fourth release do not knock, and a network is upgraded one node at a time.
+// Nodes of release 0.4 do not knock, and a network is upgraded one node at a time.
 func (id *Identity) WithFamiliar(familiar func(netip.Addr) bool) *Identity {
 	with := *id
 	with.familiar = familiar

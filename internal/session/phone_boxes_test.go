@@ -7,7 +7,7 @@ import (
 	"larchway.example/larchway/internal/base/testkit"
 )
 
-// The fourth release's fetches took under 400 ms here. See journal/checking-phones-without-udp.md.
+// Release 0.4's fetches took under 400 ms here. See journal/checking-phones-without-udp.md.
 func TestFetchesAreQuickThoughEachFlowIsPoliced(t *testing.T) {
 	t.Parallel()
 	r, _ := browseOnAPhone(t, "tcp-only,loss=0,flow-police=4M", nil)

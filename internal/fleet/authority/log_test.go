@@ -214,9 +214,9 @@ func TestAMirrorThatAnEarlierReleaseRemovedDoesNotReturnWithABackup(t *testing.T
 	restoreAfterRemovingAMirror(t, 1e9)
 }
 
-// The second release signed nothing when the mirrors changed, so both copies are of one revision.
+// Release 0.2 signed nothing when the mirrors changed, so both copies are of one revision.
 func TestAMirrorThatTheSecondReleaseRemovedDoesNotReturnWithABackup(t *testing.T) {
-	testkit.KnownLimit(t, `^the removed mirror is back$`, "a mirror that the second release removed can come back with a backup from before that")
+	testkit.KnownLimit(t, `^the removed mirror is back$`, "a mirror that release 0.2 removed can come back with a backup from before that")
 	restoreAfterRemovingAMirror(t, 0)
 }
 

@@ -35,7 +35,7 @@ type LeaseReply struct {
 	Refused bool `json:"refused,omitempty"`
 	// Mark changes whenever the exit has confirmed a change to any other writer.
 	Mark uint64 `json:"mark"`
-	// Head is the newest entry that the exit has. The fourth release does not say.
+	// Head is the newest entry that the exit has. Release 0.4 does not say.
 	Head entry.ID `json:"head,omitzero"`
 	// Rival is how long ago another writer asked for a lease, if any has.
 	Rival *time.Duration `json:"rival,omitempty"`

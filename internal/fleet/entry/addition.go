@@ -12,7 +12,7 @@ import (
 // latest setting, and apply the additions that came after it. See journal/additions.md.
 //
 // An addition also writes the sum that its writer knew in the term's own field, under the same stamp.
-// That tells readers to look for additions, and it is what an exit of the fourth release obeys.
+// That tells readers to look for additions, and it is what an exit of release 0.4 obeys.
 
 // A Writer is the kind of program that makes an addition.
 type Writer uint8
@@ -78,7 +78,7 @@ func (s Cells) Addition(like Addition) (Addition, bool) {
 	return additionIn(c), ok
 }
 
-// Counts reports whether one of the row's additions counts by itself. If not, it has been overruled, or the fourth release has taken it into a sum.
+// Counts reports whether one of the row's additions counts by itself. If not, it has been overruled, or release 0.4 has taken it into a sum.
 func (s Cells) Counts(a Addition) bool {
 	own, _ := s.Get(a.Term)
 	return s.isSum(own) && a.Stamp >= s.startOf(a.Term).from
@@ -157,7 +157,7 @@ func (s Cells) Add(a Addition, exact uint64, tidy bool) Cells {
 }
 
 // settingOf returns the field that has a term's latest outright setting. Its value is
-// the total of the fourth release's increases that the writer knew of (uvarint), and then the term's.
+// the total of release 0.4's increases that the writer knew of (uvarint), and then the term's.
 func settingOf(term Field) Field {
 	if term == Quota {
 		return quotaSetting

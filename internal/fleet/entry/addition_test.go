@@ -52,7 +52,7 @@ func TestARowDoesNotGrowWithItsAdditions(t *testing.T) {
 				t.Fatalf("after addition %d the row has %d bytes, and it had %d when its trail was full", i, len(row), settled)
 			}
 			if sum, _ := row.Get(Expires); number(sum.Value) != uint64(3e9+i+1) {
-				t.Fatalf("after addition %d, an exit of the fourth release reads %d", i, number(sum.Value))
+				t.Fatalf("after addition %d, an exit of release 0.4 reads %d", i, number(sum.Value))
 			}
 		}
 		if got := expiryOf(row.Merge(late)); got != 3e9+507 || len(row) > most {

@@ -23,7 +23,7 @@ type carry struct {
 
 	value uint64 // in seconds or bytes
 	from  uint64 // the stamp of the setting on which value rests; additions before that are overruled
-	// tallied has the seconds in each of the fourth release's tallies, as far as they are in value.
+	// tallied has the seconds in each of release 0.4's tallies, as far as they are in value.
 	tallied [2]uint64
 	trail   trail // of the additions that are in value
 }
@@ -89,7 +89,7 @@ func (s Cells) begun(term Field, stamp, value uint64) carry {
 	return k
 }
 
-// startOf returns a term's carry, with what its writer had not heard of: a setting, or an extension by the fourth release.
+// startOf returns a term's carry, with what its writer had not heard of: a setting, or an extension by release 0.4.
 func (s Cells) startOf(term Field) carry {
 	k := s.carry(term)
 	setAt, _, value := s.trace(settingOf(term))
@@ -186,7 +186,7 @@ func (s Cells) withoutFolded() Cells {
 	return out
 }
 
-// Overruled reports whether the expiry has been set since a command of the fourth release extended it, at about some stamp.
+// Overruled reports whether the expiry has been set since a command of release 0.4 extended it, at about some stamp.
 func (s Cells) Overruled(made uint64) bool {
 	own, _ := s.Get(Expires)
 	_, tally, _ := s.tally(byCommands)

@@ -5,7 +5,7 @@ import (
 	"math"
 )
 
-// This file reads the expiries and quotas that the fourth release has increased. Nothing writes such cells any more.
+// This file reads the expiries and quotas that release 0.4 has increased. Nothing writes such cells any more.
 //
 // That release wrote only the sum, so of two increases that crossed only the later held. It left cells from which readers mend that:
 //

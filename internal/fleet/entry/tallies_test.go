@@ -7,7 +7,7 @@ import (
 	"larchway.example/larchway/internal/fleet"
 )
 
-// These three write what the fourth release wrote.
+// These three write what release 0.4 wrote.
 
 func (s Cells) tallying(by extender, expiry Cell, seconds uint64) []Cell {
 	_, own, _ := s.tally(by)

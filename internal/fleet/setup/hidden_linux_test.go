@@ -57,7 +57,7 @@ func TestAServerThatWasDownShowsAStrangerNoCertificate(t *testing.T) {
 	}
 	testkit.Eventually(t, "it calls the third server", w.callsThird)
 	if !w.showsCertificate(site, control) {
-		t.Error("a program of the fourth release, at the operator's address, is shown none")
+		t.Error("a program of release 0.4, at the operator's address, is shown none")
 	}
 }
 
@@ -69,7 +69,7 @@ func TestTheNextOwnerOfARetiredExitsAddressIsShownNoCertificate(t *testing.T) {
 	w.setUp("ada@" + first)
 	control, folder := w.controlPort(first), filepath.Join(w.folder, "larchway-net")
 	w.must(bedtest.Binary(t), "node", "add", folder, "--role", "exit", "--name", "old", "--addr", former+":17000", "--out", filepath.Join(w.folder, "old.toml"))
-	testkit.Eventually(t, "an exit of the fourth release could call from there", func() bool { return w.showsCertificate(former, control) })
+	testkit.Eventually(t, "an exit of release 0.4 could call from there", func() bool { return w.showsCertificate(former, control) })
 	w.must(bedtest.Binary(t), "node", "retire", folder, "--name", "old")
 	testkit.Eventually(t, "the address is a stranger's", func() bool { return !w.showsCertificate(former, control) })
 	if !w.reaches(former, control) {

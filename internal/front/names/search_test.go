@@ -300,7 +300,7 @@ func TestANameThatTheExitsAnswersDenyLeadsToNoOtherHost(t *testing.T) {
 	}
 }
 
-// The third release found each of these. In these conditions nothing tells them from a search that would reveal a name.
+// Release 0.3 found each of these. In these conditions nothing tells them from a search that would reveal a name.
 func TestADirectHostThatLooksLikeASearchNeedsNoExit(t *testing.T) {
 	testkit.KnownLimit(t, `^(shop\.com\.cdn\.ir|git\.dev\.isp\.test|api\.app\.bank\.ir) exists: false$`, "with --tun, a direct host that reads as a site with a search domain after it is not found unless the exit has found it")
 	withAndWithoutAnExit(t, "git.dev api.app *.cdn.ir", func(t *testing.T, exit Exit) {

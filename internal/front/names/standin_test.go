@@ -64,7 +64,7 @@ func TestAUsualAddressServesAgainOnlyAfterADaysRest(t *testing.T) {
 	})
 }
 
-// The file was written by the third release, under a key of ones.
+// The file was written by release 0.3, under a key of ones.
 func TestAnEarlierReleasesStandInsStillLeadToTheirNames(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "names")
 	testkit.Check(t, os.WriteFile(path, testkit.Must(os.ReadFile("testdata/names-v3")), 0o600))

@@ -34,7 +34,7 @@ func fixedChains() []chain {
 	return chains
 }
 
-// formerChains are the fixed ones as the third release leaves them, which keep in no less.
+// formerChains are the fixed ones as release 0.3 leaves them, which keep in no less.
 func formerChains() []chain {
 	return []chain{
 		filter("output", nftables.ChainHookOutput, nftables.ChainPolicyDrop, append(alwaysOut(), waysOut()...)),

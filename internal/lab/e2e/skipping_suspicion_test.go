@@ -13,7 +13,7 @@ import (
 	"larchway.example/larchway/internal/lab/testbed/bedtest"
 )
 
-// A relay with no helper never answers a request to skip, like one of the fourth release. The end
+// A relay with no helper never answers a request to skip, like one of release 0.4. The end
 // of its carriers says nothing about the network. See journal/checking-phones-without-udp.md.
 func TestCarriersThatWereNeverTestedDoNotStopSkipping(t *testing.T) {
 	testkit.Long(t)

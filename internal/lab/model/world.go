@@ -37,7 +37,7 @@ type World struct {
 	// TrunkTrip is the round trip between a phone's relays and its exit. TrunkLoss is the share of the exit's packets, and of the reports on them, that is lost there.
 	TrunkTrip time.Duration
 	TrunkLoss float64
-	// EarlierRelays has a phone's relays act as those of the fourth release, which send no report and drop a packet that has a care.
+	// EarlierRelays has a phone's relays act as those of release 0.4, which send no report and drop a packet that has a care.
 	EarlierRelays bool
 	// Tamper, if set, may change each report of a phone's relays before the exit reads it.
 	Tamper func(session.PathID, *steer.Report)
