@@ -4,6 +4,8 @@ There is one entry for each design decision, with the problem, the options and t
 time of the decision, and [the manual](../README.md#manual) describes the product as it is now. [Bugs](#bugs) follow the decisions.
 The testers and reviewers that it mentions were language models. A name in code font beside one, such as `quota-kept` or `record.py`, is that of its script, which is not in this repository.
 
+Entries call the releases by their order. The first is 0.1 (d55d350), the second 0.2 (14d9d8e), the third 0.3 (f667ee8) and the fourth 0.4 (66f486e9). [Some hashes](commits-that-are-gone.md) from between the last two no longer resolve.
+
 An entry is *current* if no later one overturns its decision or finding. Otherwise its status names the entry that replaces it, in whole or in part.
 
 | The whole | Subject | Status |
@@ -21,6 +23,8 @@ An entry is *current* if no later one overturns its decision or finding. Otherwi
 | [Storms and links after the work on phones](storms-after-one-controller.md) | What one controller, skipping and the new dialer gained and cost | Current |
 | [Storms, links and people beside the fourth release](phones-beside-the-fourth-release.md) | What the changes for proxies, neighbours and newcomers gained and cost | Current |
 | [The last checks](the-last-checks.md) | Records of requests, seeds and chaos on the mended code, and what was not traced | Current |
+| [Figures of earlier builds](figures-of-earlier-builds.md) | The manual's former page of figures, with every comparison, seed and hash | Replaced by [the present figures](../docs/figures.md) |
+| [Commits that are gone](commits-that-are-gone.md) | The hashes in older entries that no longer resolve, and the designs whose code went with them | Current |
 | [Limits and their tests](limits-and-their-tests.md) | Which former known issues no design can rule out, where the manual states each, and its test | Current |
 | [Where the open bugs are discussed](open-bugs.md) | The entry for each known issue that a search does not find | Current |
 

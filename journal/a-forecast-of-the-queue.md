@@ -1,6 +1,6 @@
 # A controller that forecasts the queue
 
-This is the second of two controllers that were built for [links that vary or are shared](links-in-the-lab.md). It did not ship. Its code is commit `6d561faa`.
+This is the second of two controllers that were built for [links that vary or are shared](links-in-the-lab.md). It did not ship. Its code was commit `6d561faa`, which is [no longer in the history](commits-that-are-gone.md).
 
 ## The design
 

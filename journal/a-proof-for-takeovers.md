@@ -5,7 +5,7 @@
 **The problem.** Any exit that knows a session's id can end that session, by claiming to be its new primary (`TestAnExitThatTheClientNeverChoseCannotEndItsSession`).
 
 **The design.** The client signs a *mandate*, which names an epoch and its primary, and every message that can replace a ledger carries it. The session's X25519 key is derived from an Ed25519 one,
-so its id vouches for the signature at an exit that has never heard of it. This is written and works, but is not in the product. Its code is in the history, as commits 34f6c820 and 3e2d828e. It adds 104 bytes to an epoch's first flight.
+so its id vouches for the signature at an exit that has never heard of it. This is written and works, but is not in the product. Its code was commits 34f6c820 and 3e2d828e, which are [no longer in the history](commits-that-are-gone.md). It adds 104 bytes to an epoch's first flight.
 
 ## Five seeded tests fail with it
 

@@ -19,7 +19,7 @@ The narrow label missed 3 of about 1,700 runs of the story with a new address, f
 `TestADialIsPromptOverAMinuteAfterANewAddress` keeps them as a known issue. Until it is fixed, about one deal in seven of `TestANewAddressDuringABlackoutBreaksNoLimit` will meet such a run, and fail. It has [since been fixed](bugs/a-prober-that-outlived-its-outage.md).
 
 **A fault that those runs found.** Once, a frozen tls carrier was abandoned after 3.9 s. An idle client had sent a ping and more packets in one instant, so the pong seemed to answer them all, while TCP still resent one.
-If such a packet needs a later pong, that carrier is abandoned after 2.1 s. The commit "Watch what follows a ping on an idle tls carrier" does so, and was taken out again.
+If such a packet needs a later pong, that carrier is abandoned after 2.1 s. The commit "Watch what follows a ping on an idle tls carrier" did so, and was taken out again. It is [no longer in the history](commits-that-are-gone.md).
 With it `TestACrowdFindsNamesAgainAfterTheCensorChangesItsList` took 133 s against its limit of 120. Three other seeds took 74 to 77 s with it, and three 72 to 75 s without.
 That suggests chance, but is too few to show it, so the fault is a known issue. The cure has [since been put back](the-tail-of-the-search.md).
 

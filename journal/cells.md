@@ -15,7 +15,7 @@ I read the abstract of TorBricks, and the openings of a reading group's summarie
 
 ## Designs
 
-Commit 78630b5e has the first five, chosen by the environment. Each figure is the share of honest accounts served in days 61 to 90, for seed 1, at the full size.
+Commit 78630b5e, which is [no longer in the history](commits-that-are-gone.md), had the first five, chosen by the environment. Each figure is the share of honest accounts served in days 61 to 90, for seed 1, at the full size.
 
 | Design | At once | Addresses until 99% | Sleeps | Enrols 100 a day | 10,000 accounts |
 |---|---|---|---|---|---|

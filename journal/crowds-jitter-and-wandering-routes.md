@@ -39,7 +39,7 @@ By itself this gave 14.9 Mbit/s for 12.1, with 1 ms of jitter. With 3 ms the gai
 Until it has sent 2 MB, a session takes four fifths of the noise for jitter, if its trains disagree and the noise explains the delay.
 A floor that never ended cost the call up to three points on the recordings. Without the last condition, a neighbour's noise was taken for jitter, and the download beside BBR fell from 4.4 to 3.8 Mbit/s.
 
-Taking all of a drain's delay for jitter, in place of four fifths, added about 1 Mbit/s at 70 and 80 ms. At 80 ms it also raised fetch p99 from 0.57 to 0.88 s, so it was not adopted. It is commit c05d4234.
+Taking all of a drain's delay for jitter, in place of four fifths, added about 1 Mbit/s at 70 and 80 ms. At 80 ms it also raised fetch p99 from 0.57 to 0.88 s, so it was not adopted. It was commit c05d4234, which is [no longer in the history](commits-that-are-gone.md).
 
 The floor made the test of a route of 800 ms with 30 ms of jitter fail. That test passed by luck: 12 of 20 sets of three seeds failed it before these changes, and 7 after.
 Single runs miss its bounds in 24 of 60, and did in 34. It now judges that rate, and the fault has an expected-to-fail test. We suspect that jitter ends the start before any train has been timed.
@@ -70,7 +70,7 @@ Not counting a dip as yielding did not cure it either, nor did a longer memory o
 
 Among strangers the long queue came before any competition. They took each other's swings for a varying link, and their small windows multiplied the cushion by up to four.
 That multiple was meant for short flights, and is now kept to them. By itself this took twelve strangers' queue from 168 to 63 ms. Bearing at most 40 ms of others' delay added nothing.
-Commit 440e0742 shows where these variants differ. It does not build, since it lacks the file that set their constants.
+Commit 440e0742 showed where these variants differ, and is [no longer in the history](commits-that-are-gone.md).
 
 ## On real processes
 

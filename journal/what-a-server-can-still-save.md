@@ -22,7 +22,7 @@ A relay pays 40 to 55 µs for each tick, and about 6 µs for each packet.
 
 ## Each change by itself
 
-Commit 726a918a switches among candidates every 97 ms inside one run. The table has CPU for each packet, against none of them, on 32 cores.
+Commit 726a918a, which is [no longer in the history](commits-that-are-gone.md), switched among candidates every 97 ms inside one run. The table has CPU for each packet, against none of them, on 32 cores.
 
 | Change | 5,000 sessions, 40 relays | 1,700 sessions, 6 relays | Kept |
 |---|---|---|---|

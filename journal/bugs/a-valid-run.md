@@ -19,6 +19,6 @@ Relays start with their parcels, or 400 of them would fetch those during the ram
 |---|---|
 | A client on loopback opens no socket to ask for its routes (kept) | While 600 sessions arrive, a worker takes 0.91 to 1.01 cores, and took 1.11 to 1.16. Settled, it takes 0.40 to 0.52, as before. |
 | The same, when 1,200 arrive in 16 s at a worker with two threads | It recovered in six runs of six. Before, it stayed saturated in all six, since a client without a carrier asks for its routes most often. |
-| The proxy's sockets are read by a batching loop | Settled, 0.76 to 1.25 cores against 1.17 to 1.37, but the ramp's median fetch took 3.0 to 7.3 s against 0.5 to 1.5. The ramp sizes a run, so it is not kept. It is commit d286e56c. |
+| The proxy's sockets are read by a batching loop | Settled, 0.76 to 1.25 cores against 1.17 to 1.37, but the ramp's median fetch took 3.0 to 7.3 s against 0.5 to 1.5. The ramp sizes a run, so it is not kept. It was commit d286e56c, which is [no longer in the history](../commits-that-are-gone.md). |
 
 The rest of the profile is flat. A link inside the process would save the sockets between clients and the middlebox, but the carriers would then not be those that ship.
