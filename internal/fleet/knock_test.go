@@ -34,7 +34,7 @@ func TestOnlyTheNetworksOwnAreShownAnExitsCertificate(t *testing.T) {
 		"a relay":                         {relay.ClientTLS(1).NextProtos, unknown, true},
 		"the operator":                    {operator.Pass(1, time.Now()), unknown, true},
 		"the operator with a wrong clock": {operator.Pass(1, time.Now().Add(-48*time.Hour)), unknown, true},
-		"a node of release 0.4":    {nil, known, true},
+		"a node of release 0.4":           {nil, known, true},
 		"a stranger with the right name":  {nil, unknown, false},
 		"a knock for another exit":        {relay.ClientTLS(2).NextProtos, unknown, false},
 		"another network's relay":         {member(other, RoleRelay).ClientTLS(1).NextProtos, unknown, false},

@@ -132,7 +132,7 @@ func TestAStandInSaysNothingOfItsName(t *testing.T) {
 
 func TestNamesAreTakenOverAndThenReadOnlyWithTheKey(t *testing.T) {
 	path, old := filepath.Join(t.TempDir(), "names"), netip.MustParseAddr("243.17.5.9")
-	testkit.Check(t, os.WriteFile(path, []byte("243.17.5.9 old.test\n241.0.0.1 torn.te"), 0o600)) // as the last release wrote it
+	testkit.Check(t, os.WriteFile(path, []byte("243.17.5.9 old.test\n241.0.0.1 torn.te"), 0o600)) // as release 0.3 wrote it
 	first := restart(t, path, 1)
 	added := first.assign("new.test")
 	first.close()
