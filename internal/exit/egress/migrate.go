@@ -27,7 +27,7 @@ func (e *Egress) migrateFile(file []byte) bool {
 	return true
 }
 
-// withGroups returns a record's idle ports in groups. Release 0.2 listed them with none, and
+// withGroups returns a record's idle ports in groups. Release 0.2 listed them with none, the
 // last used last. So none counts as unused, and all but the first quarter rest from everybody.
 func withGroups(idle []uint16) []uint16 {
 	if len(idle) > 0 && idle[0] == 0 {
