@@ -48,7 +48,7 @@ mkdir "$work/generated" "$work/classes"
 "$tools/aapt2" link -I "$platform" --manifest "$here/AndroidManifest.xml" \
 	--rename-manifest-package "${APP_ID:-example.larchway}" --version-name "$version" --version-code "$code" \
 	--min-sdk-version $min_sdk --target-sdk-version $target_sdk --java "$work/generated" -o "$work/raw.apk" "$work/res.zip"
-javac -source 8 -target 8 -Xlint:-options -encoding UTF-8 -bootclasspath "$platform" -d "$work/classes" \
+javac -source 8 -target 8 -Xlint:all,-options -Werror -encoding UTF-8 -bootclasspath "$platform" -d "$work/classes" \
 	"$here"/src/*.java "$work/generated/example/larchway/R.java"
 jar cf "$work/classes.jar" -C "$work/classes" .
 "$tools/d8" --release --min-api $min_sdk --lib "$platform" --output "$work" "$work/classes.jar"

@@ -4,6 +4,7 @@
 import { byId, text } from "./words.js";
 
 // Both browsers are given the HTTP proxy, since neither can send a SOCKS password.
+/** @param {string} address */
 export function showProxy(address) {
   const url = new URL(`http://${address}`), host = url.hostname.replace(/^\[|\]$/g, ""), port = url.port || "80";
   byId("proxy").textContent = `${url.hostname}:${port}`;
@@ -31,9 +32,14 @@ showProxy(location.host);
 async function callsLeak() {
   if (!window.RTCPeerConnection) return false;
   const call = new RTCPeerConnection();
+  /** @type {Promise<boolean>} */
   const found = new Promise((resolve) => {
-    call.onicecandidate = ({ candidate }) => (!candidate || / udp /i.test(candidate.candidate)) && resolve(Boolean(candidate));
-    call.oniceconnectionstatechange = () => call.iceConnectionState === "failed" && resolve(false);
+    call.addEventListener("icecandidate", ({ candidate }) => {
+      if (!candidate || / udp /i.test(candidate.candidate)) resolve(Boolean(candidate));
+    });
+    call.addEventListener("iceconnectionstatechange", () => {
+      if (call.iceConnectionState === "failed") resolve(false);
+    });
   });
   call.createDataChannel("");
   await call.setLocalDescription();
@@ -42,7 +48,8 @@ async function callsLeak() {
 
 byId("advice").addEventListener("toggle", async () => {
   const leaks = await callsLeak();
-  byId("calls").dataset.leaks = leaks;
-  byId("calls").dataset.text = leaks ? "advice_leaks" : "advice_safe";
-  byId("calls").textContent = text(byId("calls").dataset.text);
+  const calls = byId("calls");
+  calls.dataset.leaks = String(leaks);
+  calls.dataset.text = leaks ? "advice_leaks" : "advice_safe";
+  calls.textContent = text(calls.dataset.text);
 }, { once: true });
