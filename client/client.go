@@ -170,8 +170,7 @@ func NewContext(ctx context.Context, config Config) (*Client, error) {
 			return nil, err
 		}
 	} else {
-		now, _ := c.clock.Read()
-		start.Gate = closedGates.restore(subscriber{invite.String(), config.LocalAddr}, now)
+		start.Gate = closedGates.restore(subscriber{invite.String(), config.LocalAddr}, reader(&c.clock))
 	}
 
 	c.mu.Lock()

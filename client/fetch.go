@@ -148,15 +148,14 @@ type idleGate struct {
 }
 
 func (g *idleGate) open(dir string) (err error) {
-	now, _ := g.clock.Read()
 	if dir == "" {
-		g.gate = closedGates.restore(g.shelved, now)
+		g.gate = closedGates.restore(g.shelved, reader(&g.clock))
 		return nil
 	}
 	if g.folder, err = dial.OpenFolder(dir); err != nil {
 		return err
 	}
-	g.gate, _ = g.folder.LoadGate(now) // one that is lost is shut for a minute
+	g.gate, _ = g.folder.LoadGate(reader(&g.clock)) // one that is lost is shut for a minute
 	g.save()
 	return nil
 }

@@ -33,10 +33,20 @@ func (s *gateShelf) save(key subscriber, count dial.Count) {
 	time.AfterFunc(dial.Window, func() { s.gates.CompareAndDelete(key, saved) })
 }
 
-func (s *gateShelf) restore(key subscriber, now pilot.Time) dial.Gate {
+// restore reads the clock last, as dial.Folder.LoadGate does.
+func (s *gateShelf) restore(key subscriber, clock func() pilot.Time) dial.Gate {
 	found, _ := s.gates.Load(key)
 	if saved, ok := found.(*savedGate); ok {
-		return saved.count.Restore(now, uptime.Since(saved.at))
+		elapsed := uptime.Since(saved.at)
+		return saved.count.Restore(clock(), elapsed)
 	}
 	return dial.Gate{}
+}
+
+// reader is for a clock that nothing else uses yet.
+func reader(clock *uptime.Clock) func() pilot.Time {
+	return func() pilot.Time {
+		now, _ := clock.Read()
+		return now
+	}
 }

@@ -43,8 +43,8 @@ func (c *Client) openStore(start *pilot.Config) error {
 	if err != nil {
 		return err
 	}
+	gate, lost := folder.LoadGate(reader(&c.clock))
 	now, _ := c.clock.Read()
-	gate, lost := folder.LoadGate(now)
 	if err := folder.SaveGate(gate.Count(now)); errors.Is(err, dial.ErrUnsaved) {
 		c.logStateError(err)
 	} else if err != nil {

@@ -68,7 +68,7 @@ func TestTheCountOfAnEarlierReleaseOpens(t *testing.T) {
 		dir := t.TempDir()
 		text := fmt.Sprintf(`{"version":1,"data":{"uptime":%d,"data":[3000000000,2000000000,1000000000]%s}}`, uptime.Now()/2, rest) // as on a host that has been up for less long
 		testkit.Check(t, os.WriteFile(filepath.Join(dir, gateFile), []byte(text), 0o600))
-		g, err := open(t, dir).LoadGate(0)
+		g, err := open(t, dir).LoadGate(atZero)
 		if c := g.Count(0); err != nil || len(c.Ages) != 3 || len(c.Possible)+len(c.Inherited) != min(len(rest), 1) {
 			t.Errorf("%s gave %+v: %v", text, c, err)
 		}

@@ -20,7 +20,7 @@ func TestTheCountOutlivesItsFolder(t *testing.T) {
 	f, err = OpenFolder(dir)
 	testkit.Check(t, err)
 	defer f.Close()
-	if g, _ := f.LoadGate(0); g.Free(0) > 0 {
+	if g, _ := f.LoadGate(atZero); g.Free(0) > 0 {
 		t.Errorf("%d dials are free", g.Free(0))
 	}
 }

@@ -119,10 +119,12 @@ func (f *Folder) SaveGate(c Count) error {
 
 // LoadGate returns a gate that is safe to use even with an error, which says
 // why the count was lost and the gate is therefore shut for a minute.
-func (f *Folder) LoadGate(now Time) (Gate, error) {
+// It reads the caller's clock only once it knows the count's age. Otherwise the dials would age twice while the disk is read.
+func (f *Folder) LoadGate(clock func() Time) (Gate, error) {
 	var ages []time.Duration
 	s := stamped{Data: &ages}
 	elapsed, err := f.load(gateFile, &s)
+	now := clock()
 	switch {
 	case err == nil && ages != nil:
 		return Count{ages, s.Possible, s.Inherited, s.Live}.Restore(now, elapsed), nil

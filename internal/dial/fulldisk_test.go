@@ -20,7 +20,7 @@ func TestAFullDiskReleasesNoDial(t *testing.T) {
 		t.Errorf("saving: %v", err)
 	}
 	f.Close()
-	if g, _ := open(t, dir).LoadGate(0); g.Opens(0, 0) != Window {
+	if g, _ := open(t, dir).LoadGate(atZero); g.Opens(0, 0) != Window {
 		t.Errorf("the next process may dial at %v", g.Opens(0, 0))
 	}
 }

@@ -99,7 +99,7 @@ func open(t *testing.T, dir string) *Folder {
 func TestFolderKeepsTheCount(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "new")
 	f := open(t, dir)
-	if g, err := f.LoadGate(0); err != nil || g.Opens(0, 0) != 0 {
+	if g, err := f.LoadGate(atZero); err != nil || g.Opens(0, 0) != 0 {
 		t.Fatalf("a new folder's gate opens at %v: %v", g.Opens(0, 0), err)
 	}
 	if _, err := OpenFolder(dir); err == nil || !strings.Contains(err.Error(), "in use") {
@@ -110,7 +110,7 @@ func TestFolderKeepsTheCount(t *testing.T) {
 	}
 	f.Close()
 
-	g, err := open(t, dir).LoadGate(0)
+	g, err := open(t, dir).LoadGate(atZero)
 	if err != nil || g.Free(0) != Limit-2 || g.Free(Window) != Limit {
 		t.Errorf("%d free now and %d in a minute: %v", g.Free(0), g.Free(Window), err)
 	}
@@ -123,7 +123,7 @@ func TestLostCountShutsTheGate(t *testing.T) {
 		if content != "missing" {
 			_ = os.WriteFile(filepath.Join(dir, gateFile), []byte(content), 0o600)
 		}
-		if g, err := open(t, dir).LoadGate(0); err == nil || g.Opens(0, 0) != Window {
+		if g, err := open(t, dir).LoadGate(atZero); err == nil || g.Opens(0, 0) != Window {
 			t.Errorf("%q: the gate opens at %v: %v", content, g.Opens(0, 0), err)
 		}
 	}
@@ -156,7 +156,7 @@ func TestAPossibleFlowHoldsAPlaceAndPutsOffNoPromisedDial(t *testing.T) {
 		t.Fatal(err)
 	}
 	f.Close()
-	g, err := open(t, dir).LoadGate(0)
+	g, err := open(t, dir).LoadGate(atZero)
 	if err != nil || g.Free(0) != Limit-3 {
 		t.Fatalf("%d dials are free: %v", g.Free(0), err)
 	}
@@ -169,5 +169,21 @@ func TestAPossibleFlowHoldsAPlaceAndPutsOffNoPromisedDial(t *testing.T) {
 	}
 	if g.charge(0, 0); g.room(0) < Window-22*time.Second-time.Since(began) {
 		t.Errorf("beside five flows there is room at %v", g.room(0))
+	}
+}
+
+func atZero() Time { return 0 }
+
+func TestAStallWhileTheCountIsLoadedDoesNotShortenTheGap(t *testing.T) {
+	f, origin := open(t, t.TempDir()), time.Now()
+	if err := f.SaveGate(Count{Ages: []time.Duration{0}}); err != nil {
+		t.Fatal(err)
+	}
+	g, err := f.LoadGate(func() Time {
+		defer time.Sleep(200 * time.Millisecond)
+		return time.Since(origin)
+	})
+	if opens := g.Opens(time.Since(origin), 0); err != nil || opens < time.Second {
+		t.Errorf("the next dial may come %v after the last; %v", opens, err)
 	}
 }
