@@ -8,10 +8,12 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"slices"
 	"time"
 
 	"golang.org/x/net/dns/dnsmessage"
 
+	"larchway.example/larchway/internal/base/ctxtime"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/carrier/tls"
 	"larchway.example/larchway/internal/dial/uplink"
@@ -139,7 +141,29 @@ func (f *addressFetch) dialResolver(ctx context.Context, network, address string
 		done()
 		return nil, err
 	}
+	if network == "udp" {
+		conn = repeatingConn{conn, unanswered}
+	}
 	return countedConn{conn, done}, nil
+}
+
+// repeatEvery is how often an unanswered question is sent again.
+const repeatEvery = time.Second
+
+// A repeatingConn sends its datagram again until its turn ends. That is one flow, where a new look-up would cost another dial.
+type repeatingConn struct {
+	net.Conn
+	unanswered context.Context
+}
+
+func (c repeatingConn) Write(question []byte) (int, error) {
+	again := slices.Clone(question)
+	go func() {
+		for ctxtime.Sleep(c.unanswered, repeatEvery) {
+			_, _ = c.Conn.Write(again) // the reader has the deadline, and reports the failure
+		}
+	}()
+	return c.Conn.Write(question)
 }
 
 // A countedConn ends its turn when it is closed.

@@ -60,6 +60,56 @@ func TestAnAddressThatGivesNoLinkSaysWhy(t *testing.T) {
 	}
 }
 
+// behindAName gives an address a host name, and a name server. That hears a question only if passes allows it.
+func behindAName(t *testing.T, address string, passes func(firstOfFlow bool) bool) Config {
+	names := testkit.Must(net.ListenPacket("udp", "127.0.0.1:0"))
+	t.Cleanup(func() { names.Close() })
+	go testkit.ServeDNS(filteredConn{names, passes, map[string]bool{}}, func(dnsmessage.Question) netip.Addr { return netip.MustParseAddr("127.0.0.1") })
+	return Config{
+		Invite: strings.Replace(address, "127.0.0.1", "pages.example", 1), StateDir: t.TempDir(),
+		DialResolver: func(context.Context, string, string) (net.Conn, error) {
+			return net.Dial("udp", names.LocalAddr().String())
+		},
+	}
+}
+
+type filteredConn struct {
+	net.PacketConn
+	passes func(firstOfFlow bool) bool
+	seen   map[string]bool // by source and question, whose id is random
+}
+
+func (c filteredConn) ReadFrom(b []byte) (int, net.Addr, error) {
+	for {
+		n, from, err := c.PacketConn.ReadFrom(b)
+		if err != nil {
+			return n, from, err
+		} else if new(dnsmessage.Message).Unpack(b[:n]) != nil {
+			continue
+		}
+		flow := from.String() + string(b[:n])
+		first := !c.seen[flow]
+		c.seen[flow] = true
+		if c.passes(first) {
+			return n, from, nil
+		}
+	}
+}
+
+func TestALostQuestionIsAskedAgainInTheSameFlow(t *testing.T) {
+	t.Parallel()
+	var flows atomic.Int64
+	config := behindAName(t, serveAddress(t, sayExpired), func(firstOfFlow bool) bool {
+		if firstOfFlow {
+			flows.Add(1)
+		}
+		return !firstOfFlow
+	})
+	if _, err := FetchInvite(t.Context(), config); !errors.As(err, new(fleet.LapseError)) || flows.Load() != 1 {
+		t.Errorf("after %d look-ups: %v", flows.Load(), err)
+	}
+}
+
 func TestFetchesAndTheirLookUpsCountAsDialsAcrossRestarts(t *testing.T) {
 	t.Parallel()
 	var mu sync.Mutex
@@ -73,18 +123,12 @@ func TestFetchesAndTheirLookUpsCountAsDialsAcrossRestarts(t *testing.T) {
 		note()
 		sayExpired(w, r)
 	})
-	names := testkit.Must(net.ListenPacket("udp", "127.0.0.1:0"))
-	defer names.Close()
-	go testkit.ServeDNS(names, func(dnsmessage.Question) netip.Addr {
-		note()
-		return netip.MustParseAddr("127.0.0.1")
+	config := behindAName(t, address, func(firstOfFlow bool) bool {
+		if firstOfFlow {
+			note()
+		}
+		return true
 	})
-	config := Config{
-		Invite: strings.Replace(address, "127.0.0.1", "pages.example", 1), StateDir: t.TempDir(),
-		DialResolver: func(context.Context, string, string) (net.Conn, error) {
-			return net.Dial("udp", names.LocalAddr().String())
-		},
-	}
 	for range dial.Limit / 2 {
 		if _, err := FetchInvite(t.Context(), config); !errors.As(err, new(fleet.LapseError)) {
 			t.Fatal(err)
