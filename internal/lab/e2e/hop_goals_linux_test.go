@@ -31,6 +31,7 @@ func fetchesThroughHop(t *testing.T, border string, c domestic.Config) load.Wait
 
 func TestALoneUsersFetchesCrossAHopInTime(t *testing.T) {
 	missesHopGoal(t, "a lone user's slowest fetches through a hop take over 0.4 s")
+	testbed.RankFirst() // or other tests' crowded networks, which rank above it, would starve it
 	fetches := fetchesThroughHop(t, "lossy", domestic.Config{Users: 1, For: time.Minute})
 	testkit.Ceiling(t, "the p99 in ms", fetches.P99.Milliseconds(), 400, 5000)
 }

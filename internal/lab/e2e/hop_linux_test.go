@@ -224,6 +224,10 @@ func TestUsersOutlastTheBlockingOfAHopsGates(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
 	bedtest.NeedNamespaces(t)
+	if testkit.RanApart(t) {
+		return
+	}
+	testbed.RankFirst() // or other tests' crowded networks, which rank above it, would starve it
 	c := domestic.Config{Users: 1, For: 30 * time.Second, Block: true}
 	c.Binary, c.Seed, c.Policy = bedtest.Binary(t), 1, must(middlebox.Parse("lossy"))
 	result := must(domestic.Run(t.Context(), c))
