@@ -47,4 +47,9 @@ func TestAReleasesDownloadsSuitThePages(t *testing.T) {
 	}
 	checked := inFolder(filepath.Join(dist, "release", version), "sha256sum", "--check", "SHA256SUMS")
 	equal(t, "this version's files, with VERSION", strings.Count(checked, ": OK"), 19)
+
+	testkit.Check(t, os.Remove(filepath.Join(dist, "larchway_"+version+"_amd64.deb")))
+	if _, err := gather(); err == nil {
+		t.Error("a release was made without its Debian packages")
+	}
 }

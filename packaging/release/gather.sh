@@ -28,12 +28,14 @@ for arch in aarch64 mips mipsel; do offers+=("Keenetic ($arch)=entware/larchway-
 for offer in "${offers[@]}"; do
 	[[ -f ${offer#*=} ]] || { echo "$2/${offer#*=} has not been built" >&2 && exit 1; }
 done
+debs=(larchway_"$version"_*.deb)
+((${#debs[@]} > 0)) || { echo "$2 has no Debian package of version $version" >&2 && exit 1; }
 
 out=release/$version
 rm -rf "$out"
 mkdir -p "$out"
 cp "${android#*=}" "larchway-setup-$version"-{amd64,arm64}.exe "larchway-$version"-{linux,darwin,windows}-*.{tar.gz,zip} \
-	larchway_"$version"_*.deb {openwrt,entware}/larchway-client_"$version"_* "$out/"
+	"${debs[@]}" {openwrt,entware}/larchway-client_"$version"_* "$out/"
 cd "$out"
 echo "$version" >VERSION
 sum=(shasum -a 256)
