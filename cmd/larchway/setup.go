@@ -96,7 +96,7 @@ func (r *setupRun) run(cmd *cobra.Command, args []string) (err error) {
 	}
 	if err := r.read(cmd); err != nil {
 		return err
-	} else if err := r.readDomain(); err != nil {
+	} else if err := r.readDomain(cmd); err != nil {
 		return err
 	}
 	target := setup.Target{Destination: args[0], Identity: r.identity, Messages: cmd.ErrOrStderr(), Password: func(again bool) ([]byte, error) { return askSudoPassword(cmd, again) }}
@@ -346,16 +346,25 @@ func (r *setupRun) awaitNodes(cmd *cobra.Command) error {
 	}
 	restarted := map[fleet.NodeID]bool{}
 	for start := time.Now(); ctxtime.Sleep(cmd.Context(), time.Second/4); {
-		health := o.Survey(cmd.Context()).Health()
+		survey := o.Survey(cmd.Context())
+		health := survey.Health()
 		i := slices.IndexFunc(r.nodes, func(n setup.Node) bool { return !r.accepts(health[n.ID], time.Since(start)) && n.State == fleet.Active })
 		if i < 0 {
 			return nil
 		}
 		n := r.nodes[i]
 		// A relay that was down while the exits were replaced finds the new ones only in its file.
-		if n.Role == fleet.RoleRelay && health[n.ID] == operator.HealthDown && time.Since(start) > 3*directory.NewsTime && !restarted[n.ID] {
+		lost := n.Role == fleet.RoleRelay && health[n.ID] == operator.HealthDown
+		// One that failed to get a certificate before this run may not ask again for hours.
+		uncertified := issuerFault(survey, n)
+		backingOff := uncertified != nil && r.server.Runs(n.Node)
+		switch {
+		case time.Since(start) <= 3*directory.NewsTime:
+		case (lost || backingOff) && !restarted[n.ID]:
 			_ = r.server.Restart(n) // if it stays down, its log says why
 			restarted[n.ID], start = true, time.Now()
+		case uncertified != nil:
+			return uncertified
 		}
 		if late := time.Since(start) > time.Minute; late && isAiling(health[n.ID]) {
 			return fmt.Errorf("after a minute, %s is still %s. \"larchway fleet status %s\" says why", n.Name, health[n.ID], shellWord(r.net))

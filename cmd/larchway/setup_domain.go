@@ -4,30 +4,42 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/url"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/operator"
+	"larchway.example/larchway/internal/fleet/setup"
 )
 
 func (r *setupRun) addDomainFlags(cmd *cobra.Command) {
 	f := cmd.Flags()
-	f.StringVar(&r.Domain.Name, "domain", "", "a `name` that points at the server; a new relay takes it, and gets a public certificate, accepting the issuer's terms")
+	f.StringVar(&r.Domain.Name, "domain", "", "a `name` that points at the server, or its IP address; a new relay takes it, and gets a public certificate, accepting the issuer's terms")
 	f.StringVar(&r.Domain.Issuer, "acme-server", "", "the ACME directory `url` for --domain, if not Let's Encrypt's")
 }
 
-func (r *setupRun) readDomain() error {
-	r.Domain.Name = strings.TrimSuffix(strings.ToLower(r.Domain.Name), ".")
+func (r *setupRun) readDomain(cmd *cobra.Command) (err error) {
+	if cmd.Flags().Changed("domain") {
+		if r.Domain.Name, err = setup.ParseDomain(r.Domain.Name); err != nil {
+			return fmt.Errorf("--domain: %w", err)
+		}
+	}
 	switch d := r.Domain; {
 	case d.Issuer != "" && d.Name == "":
 		return errors.New("--acme-server needs --domain")
-	case d.Issuer != "" && !strings.HasPrefix(d.Issuer, "https://"):
+	case d.Issuer != "" && !isHTTPS(d.Issuer):
 		return errors.New("--acme-server: it must be an https URL")
 	case d.Name != "" && r.accountsOnly:
 		return errors.New("--domain is for a relay. Give the accounts service a name with --pages-url")
 	}
 	return nil
+}
+
+func isHTTPS(text string) bool {
+	u, err := url.Parse(text)
+	return err == nil && u.Scheme == "https" && u.Host != "" && !strings.Contains(text, " ")
 }
 
 // offerDomain tells the operator of each relay that has only a made-up name.
@@ -38,4 +50,13 @@ func (r *setupRun) offerDomain(w io.Writer) {
 				"  larchway node set %s --name %[1]s --server-name NAME --acme\nUsers who have no other relay may then need new links. For a new server, give that name to setup with --domain.\n", n.Name, n.Addr.Addr(), shellWord(r.net))
 		}
 	}
+}
+
+func issuerFault(survey operator.Survey, n setup.Node) error {
+	for _, relay := range survey.Relays {
+		if relay.ID == n.ID {
+			return n.IssuerFault(relay.Load)
+		}
+	}
+	return nil
 }

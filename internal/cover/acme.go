@@ -26,6 +26,12 @@ import (
 // acmeProtocol is the ALPN name of the TLS-ALPN challenge (RFC 8737).
 const acmeProtocol = "acme-tls/1"
 
+// problemPrefix begins the type of each error that an issuer reports (RFC 8555).
+const problemPrefix = "urn:ietf:params:acme:error:"
+
+// IssuerFailed begins the fault of a site whose last attempt at its first certificate failed. The cause follows.
+const IssuerFailed = "it has no certificate: "
+
 // The waits after an attempt that certmagic does not repeat, as when it cannot write its folder.
 const firstRetry, lastRetry = time.Second, 10 * time.Minute
 
@@ -169,7 +175,11 @@ func (a *acmeCertificates) obtain(ctx context.Context) {
 }
 
 func (a *acmeCertificates) failed(cause any) {
-	a.failure.Store(new(fmt.Sprint(cause)))
+	text := fmt.Sprint(cause)
+	if _, problem, ok := strings.Cut(text, problemPrefix); ok {
+		text = problem // a fault is cut short on its way to the operator, and the issuer's own words come last
+	}
+	a.failure.Store(&text)
 	a.config.Log.Error("cannot get a certificate; will try again", "name", a.config.Name, "error", cause)
 }
 
@@ -178,7 +188,7 @@ func (a *acmeCertificates) fault() error {
 	case a.has.Load():
 		return nil
 	case failure != nil:
-		return errors.New("it has no certificate: " + *failure)
+		return errors.New(IssuerFailed + *failure)
 	}
 	return errors.New("it has no certificate yet")
 }

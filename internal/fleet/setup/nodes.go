@@ -102,7 +102,8 @@ func (s *Server) Sign(a *authority.Authority, w Wishes, dir string) (nodes []Nod
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := s.checkDomain(w, here); err != nil {
+	ofDomain, err := s.checkDomain(w, here)
+	if err != nil {
 		return nil, nil, err
 	}
 	lacks, operators := w.lacks(here), s.operators(a)
@@ -129,7 +130,7 @@ func (s *Server) Sign(a *authority.Authority, w Wishes, dir string) (nodes []Nod
 		err = errors.Join(err, kit.CheckName(n.Name), readErr)
 		nodes = append(nodes, Node{n, file, kit.StartScript(a, n)})
 	}
-	return nodes, warnings, err
+	return nodes, append(ofDomain, warnings...), err
 }
 
 // operators returns the ranges from which exits are to admit the operator, or nil if they are to stay as they are.
