@@ -31,3 +31,10 @@ The tests that changed after ded8c3e9 were read by somebody who had not written 
 | `TestALargeDomesticListReachesRunningClientsAndOutlastsTheExits`, `TestTheUsersRulesOutrankTheDomesticList`, `TestFetchesAndTheirLookUpsCountAsDialsAcrossRestarts` | Yes. The second now lets less go direct, and the others changed only their set-up. |
 
 The change to the controller that led to the rows on `TestASpareOnASlowRouteWaitsForItsAnswer`, the late dial and the two tests of `rate` [was later taken back](light-loads-and-late-links.md#why-it-was-taken-back). Those tests are again as they were before it.
+
+Two later changes were read by another model that had not written them.
+
+| Change | As strict? |
+|---|---|
+| `TestADownloadThroughACDNSilencesNoCarrier` has a ceiling of 10 | Stricter. It accepted 99, its goal is still none, and its load, seed and other checks are the same. |
+| `TestAReleasesDownloadsSuitThePages` has a version with a hyphen | Stricter. The version still has a plus, and the counts are the same. But the script still left out missing Debian packages without a word, which is what had hidden that bug. It now refuses, and the test checks that. |

@@ -87,4 +87,24 @@ The price is that only the simulator now fails CI for a lesser regression in one
 
 In one run of CI on cfaef0e9, `TestALoneUsersFetchesCrossAHopInTime` had a median of 880 ms and a p99 of 8.4 s, against its ceiling of 5 s. Its carriers had also taken over a minute to come up. It shared seven cores with up to 35 other tests.
 We suspected that day's new sender for proxied paths, which a hop's users take. But on idle cores that build and the one before had the same p99, 0.47 to 0.50 s. With twelve runs on four cores they had 1.0 to 1.3 s and 1.0 to 1.6 s.
-So the failure was **not reproduced**, and a starved machine is only the likeliest cause. The two tests that time a lone user of a hop now run with the heavy tests, which have cores of their own. Their limits, loads and seeds are as they were.
+So plain crowding did not reproduce it. The two tests that time a lone user of a hop were moved to the heavy tests, which have cores of their own.
+
+What those trials lacked was rank. A crowded network puts its process at a niceness of -20 and its nodes at -10, and several tests beside this one had such a network. A lone user's network is not crowded, so all of it ran at 0.
+Here three runs of `lab hop` shared three cores with processes that spin for 0.5 s and then sleep for 1 s, on average.
+
+| The spinners | The lab's niceness | Fetch p50, ms | Fetch p99, ms |
+|---|---|---|---|
+| 24, at 0 | 0 | 338; 439; 344 | 582; 945; 566 |
+| 6, at -20 | 0 | 597; 740; 625 | 4,720; 3,662; 2,064 |
+| 6, at -20 | -20 | 293; 299; 300 | 513; 739; 587 |
+
+The second row has the failure's shape, with a median that has doubled and a tail of seconds, though it stayed just under the ceiling. The users' clients abandoned carriers and revived them within about 2 s, as they do when a peer stands still.
+The slow start was not reproduced: the longest took about 30 s. The heavy tests include two that rank themselves first, so both of the hop's now do the same. Their limits, loads and seeds are as they were.
+
+## A look-up under Wine
+
+`TestFetchesAndTheirLookUpsCountAsDialsAcrossRestarts` failed once under Wine, when a look-up had no answer in 5 s. That was **not reproduced**: 222,000 look-ups under Wine on crowded cores were all answered.
+The test's name server then stopped at any datagram that it could not read, and no longer does. Whatever lost that answer, one lost datagram was enough to fail a fetch, as it would be for half of the look-ups at 30% loss each way.
+The client now repeats the question each second in the same flow. `TestALostQuestionIsAskedAgainInTheSameFlow` drops the first one.
+
+In one of twelve runs of the whole package beside the spinners above, the test failed in another way, with two flows 819 ms apart. That was [a bug of the client's](bugs/a-count-that-aged-twice.md).

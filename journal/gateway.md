@@ -104,3 +104,18 @@ A jitter of 30 ms did give segments of 5 and 10 s. So why real scatter does more
 | All changes | 7 to 24% | 322 | 252 | 571 | 1.8 |
 
 The machine's load changed between the runs, so the rows do not show what each change gains. The goal of 1.2 times a lone client's p99 was met only where the lone client was itself slow.
+
+## On a quiet machine
+
+These are four runs of `BenchmarkGateway` on 2cb55afb, side by side, each on five cores of a 32-core AMD EPYC that ran only such trials. The devices made 2,458 fetches in each, and the lone client 1,213. None failed, and no stream broke.
+
+| | Run 1 | Run 2 | Run 3 | Run 4 | Target |
+|---|---|---|---|---|---|
+| The devices' fetch p99, ms | 223 | 222 | 222 | 222 | |
+| A lone client's, ms | 215 | 214 | 214 | 213 | |
+| Their ratio | 1.04 | 1.04 | 1.04 | 1.04 | 1.2 |
+| The gateway's cores | 0.52 | 0.51 | 0.51 | 0.51 | 1 |
+| Its peak memory, MB | 170 | 165 | 162 | 165 | 500 |
+| A lone client's download, Mbit/s | 170 | 168 | 170 | 168 | |
+
+So the targets are met where the machine keeps time. All four runs draw the same arrivals, and the waits of pages and video segments were not kept.
