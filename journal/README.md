@@ -379,6 +379,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 
 ### Sessions and dials
 
+- [A slow restart shortened the gap between dials](bugs/a-count-that-aged-twice.md)
 - [Tries that were too large for a full queue](bugs/tries-too-large-for-a-full-queue.md)
 - [An exit asked its quiet client too late](bugs/an-exit-that-asked-too-late.md)
 - [Old uploads starved beside younger ones](bugs/old-uploads-starved.md)
@@ -604,6 +605,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 
 ### The operator's commands
 
+- [`setup --domain` did not say why it had no certificate](bugs/setup-without-a-certificate.md)
 - [A restored folder undid what it had missed](bugs/restored-folder.md), replaced by [One signed log](signed-log.md)
 - [Growing a network undid retirements and settings](bugs/deploying-again.md), replaced in part by [Signed settings](signed-settings.md)
 - [A valid CSV revoked the wrong account](bugs/names-files.md)
