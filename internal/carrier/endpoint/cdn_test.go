@@ -104,12 +104,11 @@ func TestMessagesPassAnNginxThatBuffersResponsesOfHTTP10(t *testing.T) {
 
 func TestOneDialLastsBehindACDNThatTakesFewRequests(t *testing.T) {
 	testkit.Long(t)
-	testkit.KnownIssue(t, `a connection lasted`, "a busy client uses up connections of 100 requests faster than it may dial")
+	testkit.KnownIssue(t, testkit.MissedGoal, "a busy client uses up connections of 100 requests faster than it may dial")
 	_, to := behindCDN(t, cdn.Habits{Program: "nginx", Requests: 100})
 	useUp(t, to)
-	if life := useUp(t, to); life < 40*time.Second {
-		t.Errorf("a connection lasted %v, so four would need over six dials a minute", life)
-	}
+	// Four connections that last under 40 s need over six dials a minute.
+	testkit.Floor(t, "a connection's life", useUp(t, to), 40*time.Second, 5*time.Second)
 }
 
 func TestACarrierOutlivesTheResponsesThatACDNEnds(t *testing.T) {

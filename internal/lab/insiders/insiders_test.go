@@ -72,8 +72,6 @@ func TestAccountsThatSleepForMonthsDoNotGetAmongTheOldest(t *testing.T) {
 
 func TestNewerAccountsAreServedWhileTheCensorEnrols(t *testing.T) {
 	testkit.Long(t)
-	testkit.KnownIssue(t, `of the newer accounts are served`, "a censor that keeps enrolling cuts off many of the accounts that are as new as its own")
-	if newer := Share(1, againstVeterans(t).Newer); newer < 0.99 {
-		t.Errorf("%.4f of the newer accounts are served", newer)
-	}
+	testkit.KnownIssue(t, testkit.MissedGoal, "a censor that keeps enrolling cuts off many of the accounts that are as new as its own")
+	testkit.Floor(t, "the share of newer accounts that are served", Share(1, againstVeterans(t).Newer), 0.99, 0.8)
 }
