@@ -33,7 +33,9 @@ where the client gives the name, so deny the addresses of a host that must not b
 			rule, err := deny.Parse(text)
 			if err != nil {
 				return err
-			} else if changes[rule] = i < len(*add); !changes[rule] && !slices.Contains(rules, rule) {
+			}
+			changes[rule] = i < len(*add)
+			if !changes[rule] && !slices.Contains(rules, rule) {
 				return fmt.Errorf("there is no rule %s, so nothing was changed", rule)
 			}
 		}

@@ -194,7 +194,9 @@ func (u *Uplink) weighMove(now Time, f *Flow) Finding {
 	stayed := func(o *Flow) bool {
 		between := o.answered < first && first < o.seen || o.answered < last && last < o.seen
 		agrees := f.former.IsValid() && o.address == f.source.Addr() && o.address != f.former.Addr() // it was dialled after the change that moved f
-		return o != f && o.on == f.on && o.alive() && !agrees && between && (o.lastMove == 0 || o.lastMove < first-NATTimeout)
+		sibling := o != f && o.on == f.on && o.alive()
+		unmoved := o.lastMove == 0 || o.lastMove < first-NATTimeout
+		return sibling && unmoved && between && !agrees
 	}
 	movedToo := func(o *Flow) bool { return o != f && o.moves > 1 && now < o.lastMove+Window }
 	switch f.moves, f.lastMove = f.moves+1, now; {

@@ -37,7 +37,9 @@ func (s *Session) align(p *path, packet dated) bool {
 		a.overtakenAt = s.now
 	}
 	for _, o := range s.paths {
-		if !a.aligned && o.alignment.aligned && o.SelfPaced == p.SelfPaced && o.uplink == p.uplink && !o.closed && o.reported != Abandoned {
+		alike := o.SelfPaced == p.SelfPaced && o.uplink == p.uplink
+		reference := o.alignment.aligned && !o.closed && o.reported != Abandoned
+		if !a.aligned && alike && reference {
 			first = false
 			p.alignWith(o)
 		}

@@ -405,7 +405,10 @@ func (s *Session) reviewBlock(b *block) {
 		return
 	}
 	allKnown := b.resolved == b.sources+b.repairsSent
-	if b.closed && b.through == b.sources || allKnown && (b.lost == 0 || b.closed && b.repairsSent == b.repairs) || b.closed && b.lost > b.repairs {
+	arrived := b.closed && b.through == b.sources
+	nothingToSend := b.lost == 0 || b.closed && b.repairsSent == b.repairs
+	beyondRepair := b.closed && b.lost > b.repairs
+	if arrived || allKnown && nothingToSend || beyondRepair {
 		s.giveUp(b)
 	}
 }

@@ -58,7 +58,9 @@ func (s *Session) AllowFurtherStreams(n int) {
 // review releases the place of a stream that only waits for the exit's confirm.
 func (l *streamLimit) review(st *Stream) {
 	_, sent := st.out.Confirmed()
-	if st.s.config.Role == Exit && sent && st.in.Whole() && st.in.Readable() == 0 && !st.released && l.lingering < maxLingering {
+	finished := sent && st.in.Whole() && st.in.Readable() == 0
+	mayLinger := st.s.config.Role == Exit && l.lingering < maxLingering
+	if finished && mayLinger && !st.released {
 		l.lingering++
 		l.release(st)
 		st.s.closeWhole()

@@ -153,9 +153,12 @@ func (s *Service) commit(ctx context.Context, st state, lease *lease, batch []*j
 		}
 		order.Entries = tx.Gather(func() {
 			for _, j := range batch {
-				if revoked[j.token] {
+				switch {
+				case revoked[j.token]:
 					j.err = ErrRevoked
-				} else if j.err = unavailable(context.Canceled); j.ctx.Err() == nil {
+				case j.ctx.Err() != nil:
+					j.err = unavailable(context.Canceled)
+				default:
 					w.job = j
 					j.err = j.run(w)
 				}

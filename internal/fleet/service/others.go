@@ -82,7 +82,10 @@ func hearOthers(ctx context.Context, st state, p poll) (h hearing, _ error) {
 			} else if a.err == nil {
 				h.granted = append(h.granted, a.from)
 				h.heads[a.Head] = a.from
-			} else if failed++; 2*failed > len(exits) {
+			} else {
+				failed++
+			}
+			if 2*failed > len(exits) {
 				return h, tooFew(exits, a.err)
 			}
 		}

@@ -121,11 +121,13 @@ func (q *question) readSection(read func() (dnsmessage.Resource, error), skip fu
 		before := q.Parser
 		if record, err := read(); err == nil {
 			records = append(records, record)
-		} else if q.Parser = before; skip() == nil {
-			skipped = true
-		} else {
+			continue
+		}
+		q.Parser = before
+		if skip() != nil {
 			return records, skipped
 		}
+		skipped = true
 	}
 }
 

@@ -86,10 +86,12 @@ func (s *Situation) Vouched(addr netip.AddrPort, kind carrier.Kind) bool {
 func (s *Situation) cost(w *want, way ways.Way) (cost float64, rested Time) {
 	record := &s.History.Record
 	e, expected := record.At(s.Now, way.Place()), s.Expect(way.Addr, way.Kind)
+	unblemished := e == nil || e.Outcome == dial.Proven
+	freezes := unblemished && expected == advice.Freezes || !unblemished && e.Outcome == dial.Froze
 	switch {
-	case w.Dial.Evasive && ((e == nil || e.Outcome == dial.Proven) && expected == advice.Freezes || e != nil && e.Outcome == dial.Froze):
+	case w.Dial.Evasive && freezes:
 		return costFrozeOthers, s.Now
-	case e == nil || e.Outcome == dial.Proven:
+	case unblemished:
 	case record.Explained(s.Now, e.Way, way) && (e.Outcome != dial.Froze || e.Kind == way.Kind):
 		return costRested, s.Now // the fault was probably not the address's
 	case e.Outcome == dial.Froze:
@@ -252,12 +254,18 @@ func (s *Situation) redial(w *want, free *fleet.Relay) *pool.Carrier {
 		better := free == nil
 		if !better && w.Mode == Outage {
 			ignored, tls := s.History.demerits(s.Now, free), c.Kind.Ordered()
-			better = tls && turn && demerits(c) == 0 || (tls || ignored > 2 || s.History.attempts > dial.Limit) && demerits(c) < ignored
+			mayRedial := tls || ignored > 2 || s.History.attempts > dial.Limit
+			spotless := tls && turn && demerits(c) == 0
+			better = spotless || mayRedial && demerits(c) < ignored
 			if poor := s.poorLastHope(w, free); poor != s.poorLastHope(w, &c.Relay) {
 				better = poor
 			}
 		}
-		return w.urgent && better && (c.State == pool.Failed || c.Unfit != "") && len(s.routes(c.Relay.Addr)) > 0 && s.Pool.Twin(c) == nil
+		spent := c.State == pool.Failed || c.Unfit != ""
+		if !w.urgent || !better || !spent {
+			return false
+		}
+		return len(s.routes(c.Relay.Addr)) > 0 && s.Pool.Twin(c) == nil
 	}
 	return s.leastValuable(func(c *pool.Carrier) bool {
 		return useless(c) && !s.Pool.Any(func(o *pool.Carrier) bool { return useless(o) && demerits(o) < demerits(c) })

@@ -180,7 +180,10 @@ func (s *Situation) tooSlowForOneSYN() bool { return s.roundTrip() > singleShot*
 // repeats returns for how long a dial is worth waiting to repeat. At heavy loss half of
 // single shots fail over TCP, and all do if the link has become slow.
 func (s *Situation) repeats(kind carrier.Kind) time.Duration {
-	if !listens(kind) && !s.restarting() && !s.History.justAnswered(s.Now, kind) && (!s.parked() || s.tooSlowForOneSYN() || s.History.attempts >= lastShot) {
+	if listens(kind) || s.restarting() || s.History.justAnswered(s.Now, kind) {
+		return 0
+	}
+	if !s.parked() || s.tooSlowForOneSYN() || s.History.attempts >= lastShot {
 		return shortDial
 	}
 	return 0

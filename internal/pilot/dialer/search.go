@@ -29,7 +29,9 @@ func lasting(c *pool.Carrier) bool { return c.Alive() && c.Validated }
 // paceSearch times a dial in search of a disguise, and reports whether it is wanted whatever the mode says.
 // A promising one goes at once. Any other waits for the last to be decided, and leaves a dial for the lead that its Welcome may bring.
 func (s *Situation) paceSearch(w *want) (wanted bool) {
-	if !w.prospect.evasive || w.lastCall || w.Errand != NoErrand || s.Wait || s.OtherRelays || s.Pool.Congested || s.Pool.Any(lasting) {
+	searches := w.prospect.evasive && !w.lastCall && w.Errand == NoErrand
+	otherTrouble := s.Wait || s.OtherRelays || s.Pool.Congested
+	if !searches || otherTrouble || s.Pool.Any(lasting) {
 		return false
 	}
 	testing := s.Pool.Any(func(c *pool.Carrier) bool { return c.Evasive && c.State != pool.Failed })
@@ -199,7 +201,9 @@ func (h *History) pardonUsual(now Time, p *pool.Pool, c *pool.Carrier) {
 func tellsOfRelay(p *pool.Pool, c *pool.Carrier, outcome dial.Outcome) bool {
 	if outcome == dial.Unreachable && c.Confirmed {
 		alike := func(o *pool.Carrier) bool {
-			return o != c && o.Alive() && (o.Disguise == c.Disguise && o.Validated || o.Disguise.Plain() && c.Disguise.Plain())
+			sameAndProven := o.Disguise == c.Disguise && o.Validated
+			bothPlain := o.Disguise.Plain() && c.Disguise.Plain()
+			return o != c && o.Alive() && (sameAndProven || bothPlain)
 		}
 		return p.Any(alike) || !p.Any(func(o *pool.Carrier) bool { return !o.Disguise.Plain() })
 	}

@@ -157,7 +157,10 @@ func (s *Session) planWaiting(now Time) {
 func (m *Manager) LastCall(now Time) (first, reprieve Time) {
 	for _, s := range m.sessions {
 		missed := s == m.Lead() || s.streams > 0 || !m.Lead().Started()
-		if at := s.LastCall(); s.Started() && s.Troubled && missed && at >= now && (first == 0 || at < first) {
+		endangered := s.Started() && s.Troubled && missed
+		at := s.LastCall()
+		sooner := first == 0 || at < first
+		if endangered && at >= now && sooner {
 			first, reprieve = at, s.reprieve()
 		}
 	}

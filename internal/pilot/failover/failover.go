@@ -242,7 +242,13 @@ func (m *Manager) OtherRelays() bool {
 func (m *Manager) ExitSilent(now Time) bool {
 	s := m.Lead()
 	sound := func(c joiner.Carrier) bool { return c.Validated && c.Alive }
-	return s.epoch > 0 && (s.search != nil || s.notice.at > 0 || s.Troubled && (s.evidence().pongs > 0 || slices.ContainsFunc(m.host.Carriers(now), sound)))
+	switch {
+	case s.epoch == 0:
+		return false
+	case s.search != nil || s.notice.at > 0:
+		return true
+	}
+	return s.Troubled && (s.evidence().pongs > 0 || slices.ContainsFunc(m.host.Carriers(now), sound))
 }
 
 // Open opens a stream to an encoded destination.

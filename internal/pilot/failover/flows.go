@@ -35,7 +35,9 @@ func (s *Session) lingers(now Time) bool {
 // isLastResort reports whether s may stay at its draining exit or under its former account, and the next session has found no exit.
 func (s *Session) isLastResort() bool {
 	lead := s.m.Lead()
-	return (s.unhurried || s.relinked || s.Leaving && lead.Sparing) && s.search == nil && lead.TurnedAway() && !lead.Refused()
+	mayStay := s.unhurried || s.relinked || s.Leaving && lead.Sparing
+	nextHasNoExit := lead.TurnedAway() && !lead.Refused()
+	return mayStay && s.search == nil && nextHasNoExit
 }
 
 // opener returns the session for a new stream. While one that keeps its flows can

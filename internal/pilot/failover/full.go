@@ -27,13 +27,18 @@ func (s *Session) Full() string {
 // holdsOnlyPlace reports whether s has been asked to leave, and the session that should follow it has found the exits full.
 func (s *Session) holdsOnlyPlace() bool {
 	all := s.m.sessions
-	return (s.Leaving || s.unhurried) && s.Started() && len(all) > 1 && s == all[len(all)-2] && s.m.Lead().Sparing
+	askedToLeave := (s.Leaving || s.unhurried) && s.Started()
+	precedesLead := len(all) > 1 && s == all[len(all)-2]
+	return askedToLeave && precedesLead && s.m.Lead().Sparing
 }
 
 // keepPlace moves such a session to its standby, where it needs no new place, as soon as that
 // would reset no stream. If the deadline comes first, it fails over as from any exit that has stopped.
 func (s *Session) keepPlace(now Time) {
-	if s.Leaving && s.holdsOnlyPlace() && s.search == nil && s.leaveBy == 0 && s.generation > 0 && !s.standbyMissing && !s.busy() {
+	stuck := s.Leaving && s.holdsOnlyPlace()
+	settled := s.search == nil && s.leaveBy == 0
+	hasStandby := s.generation > 0 && !s.standbyMissing
+	if stuck && settled && hasStandby && !s.busy() {
 		s.TakeOver(now)
 	}
 }

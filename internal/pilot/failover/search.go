@@ -94,7 +94,9 @@ func (q *search) candidate(exit uint16) *candidate {
 // nextExit returns the best exit that this round has not asked.
 func (s *Session) nextExit() (uint16, bool) {
 	q := s.search
-	if q.intent == join.Resume || len(q.asked) >= maxRound || q.full >= fullRound && q.rounds > 0 || s.m.lockout.on && len(q.asked) >= lockoutRound {
+	askedEnough := len(q.asked) >= maxRound || s.m.lockout.on && len(q.asked) >= lockoutRound
+	stillFull := q.full >= fullRound && q.rounds > 0
+	if q.intent == join.Resume || askedEnough || stillFull {
 		return 0, false
 	}
 	ranked := s.m.dir.Ranked(s.id)

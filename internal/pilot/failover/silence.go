@@ -52,8 +52,11 @@ type offer struct {
 // offerStands reports whether a Takeover sent now would say the same as the question did.
 func (s *Session) offerStands(now Time) bool {
 	j := s.offer.join
-	return j != nil && now < j.Started+offerLife && s.of == s.heard && j.FirstStream == s.firstStream &&
-		!s.lapsed && !s.m.dir.IsRetired(j.Exit)
+	if j == nil || now >= j.Started+offerLife {
+		return false
+	}
+	unchanged := s.of == s.heard && j.FirstStream == s.firstStream && !s.lapsed
+	return unchanged && !s.m.dir.IsRetired(j.Exit)
 }
 
 func (s *Session) evidence() reading { return s.m.answers.since(s.opened) }
@@ -253,7 +256,11 @@ func (s *Session) Overloaded() bool {
 func (m *Manager) NeedsPongs() bool {
 	return m.any(func(s *Session) bool {
 		r := s.evidence()
-		return s.Troubled && s.search == nil && (!r.telling() || s.sparing(r) || s.primaryStatus == standbySaysDead && !r.convincing())
+		if !s.Troubled || s.search != nil {
+			return false
+		}
+		unconfirmedDeath := s.primaryStatus == standbySaysDead && !r.convincing()
+		return !r.telling() || s.sparing(r) || unconfirmedDeath
 	})
 }
 

@@ -31,7 +31,8 @@ func (p *Pool) postSentinel(now Time) {
 	}
 	for _, c := range p.Carriers {
 		// One that has failed keeps its post until another shows that the link is up.
-		better := best == nil || best.Unfit != "" || c.Trusted() && !best.Trusted() || !best.Alive() && c.worked > best.Changed
+		vacant := best == nil || best.Unfit != ""
+		better := vacant || c.Trusted() && !best.Trusted() || !best.Alive() && c.worked > best.Changed
 		if better && c.Alive() && c.Kind.Movable() && c.Unfit == "" {
 			best = c
 		}

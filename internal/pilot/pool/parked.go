@@ -54,15 +54,17 @@ func (p *Pool) keepParked(now Time) (kept *Carrier) {
 	}
 	if !p.CanAsk() {
 		for _, c := range p.Carriers {
-			hopeful := c.Up() && c.Kind.Movable() && (c.Heard > c.Changed || !c.Judged && c.Unfit == "" && !p.cutShort(c) && !c.frozeAsExpected(now) && !p.missedReturn(c))
-			// After a long sleep a dial comes first, by whatever route the machine has then.
-			if hopeful && (p.Outage() || !c.flow.Forgotten(now)) && !p.due(now, c.Heard+parkedLife) && (kept == nil || c.promises(kept)) {
+			if p.worthKeeping(now, c) && (kept == nil || c.promises(kept)) {
 				kept = c
 			}
 		}
 	}
 	for _, c := range slices.Clone(p.Carriers) {
-		if c.Up() && c != kept && (c.flow.Forgotten(now) || c.flow.Parked && p.uplink.LeftBehind(c.flow) && !p.Outage()) {
+		if !c.Up() || c == kept {
+			continue
+		}
+		leftBehind := c.flow.Parked && p.uplink.LeftBehind(c.flow) && !p.Outage()
+		if c.flow.Forgotten(now) || leftBehind {
 			p.Close(now, c, "forgotten")
 		}
 	}
@@ -96,9 +98,35 @@ func (p *Pool) nameProber(now Time, c *Carrier) {
 	p.uplink.SetProber(c.flow, several || !p.Freezes && !p.due(now, p.Began()+loneHope))
 }
 
+// worthKeeping reports whether a probe on c's flow might yet be answered.
+func (p *Pool) worthKeeping(now Time, c *Carrier) bool {
+	switch {
+	case !c.Up() || !c.Kind.Movable():
+		return false
+	case c.Heard <= c.Changed && p.discredited(now, c):
+		return false
+	case c.flow.Forgotten(now) && !p.Outage():
+		return false // after a long sleep a dial comes first, by whatever route the machine has then
+	}
+	return !p.due(now, c.Heard+parkedLife)
+}
+
+// discredited reports whether c's silence has a cause of its own, which an outage's end would not lift.
+func (p *Pool) discredited(now Time, c *Carrier) bool {
+	if c.Judged || c.Unfit != "" {
+		return true
+	}
+	return p.cutShort(c) || c.frozeAsExpected(now) || p.missedReturn(c)
+}
+
 // writtenOff reports whether dials to other relays would make better use of the places that c's probes take.
 func (p *Pool) writtenOff(now Time, c *Carrier) bool {
-	return p.DialsFirst && p.Outage() && c.State == Failed && c.Kind.Movable() && (c.flow.Forgotten(now) || p.due(now, max(p.Began(), c.Heard)+censoredHope))
+	dialsWanted := p.DialsFirst && p.Outage()
+	probed := c.State == Failed && c.Kind.Movable()
+	if !dialsWanted || !probed {
+		return false
+	}
+	return c.flow.Forgotten(now) || p.due(now, max(p.Began(), c.Heard)+censoredHope)
 }
 
 func (c *Carrier) promises(more *Carrier) bool {

@@ -146,7 +146,9 @@ func (p *Pool) nextSpeaker(now Time) (next *Carrier) {
 		if waits && (p.uplink.Lapsed(c.flow) || movedOn && p.uplink.LeftBehind(c.flow)) && p.Budget.Admits(now, c.flow) > now+2*dial.Gap {
 			continue // the others would be forgotten while it waited for the gate
 		}
-		if waits && (p.wantsTurn(c) || c.Heard > c.measured && !p.SaveData || speaker == nil) && (next == nil || p.goesBefore(c, next)) {
+		unmeasured := c.Heard > c.measured && !p.SaveData
+		asks := waits && (p.wantsTurn(c) || unmeasured || speaker == nil)
+		if asks && (next == nil || p.goesBefore(c, next)) {
 			next = c
 		}
 	}

@@ -53,7 +53,11 @@ func (p *Pool) muted(c *Carrier) bool { return c.flow.Parked && p.Stranded(c) }
 // An idle session has none, since only one of its flows may send at a time.
 func (p *Pool) Watcher(id dial.UplinkID) (best *Carrier) {
 	for _, c := range p.Carriers {
-		if p.InUse && c.Uplink == id && p.Stranded(c) && c.Kind.Movable() && c.Trusted() && !c.Judged && (best == nil || c.promises(best)) {
+		if !p.InUse || c.Uplink != id || !p.Stranded(c) {
+			continue
+		}
+		fit := c.Kind.Movable() && c.Trusted() && !c.Judged
+		if fit && (best == nil || c.promises(best)) {
 			best = c
 		}
 	}

@@ -71,7 +71,9 @@ func (c *Carrier) AnsweredAt() Time { return c.answeredAt }
 // FrozeAtOnce reports whether c seems to have frozen before it was of any use, as where a censor counts packets.
 func (c *Carrier) FrozeAtOnce(now Time) bool {
 	silent := !c.Alive() || c.misses > 0 && now > c.Heard+minGap+c.timeout()
-	return c.Answered && c.State != Dialing && c.bytes < leastAllowance && c.uploaded < 3*leastAllowance && c.Heard < c.answeredAt+failAfter && silent
+	cameUp := c.Answered && c.State != Dialing
+	hardlyUsed := c.bytes < leastAllowance && c.uploaded < 3*leastAllowance && c.Heard < c.answeredAt+failAfter
+	return cameUp && hardlyUsed && silent
 }
 
 // Succeeds reports whether c was dialled to get round the early freeze of o, and has come up.
@@ -110,7 +112,10 @@ func (p *Pool) validating(c *Carrier) bool {
 	if hopeless && !c.Validated && c.State == Active {
 		return c.usedAt > c.Dialled && c.measured > c.Dialled+thawAfter
 	}
-	if c.Validated || c.Vouched || !c.Alive() || c.Path == NoPath || c.Unfit != "" || hopeless || p.SaveData && !c.Again || p.Congested || p.convalescent {
+	needless := c.Validated || c.Vouched || hopeless
+	unable := !c.Alive() || c.Path == NoPath || c.Unfit != ""
+	tooCostly := p.SaveData && !c.Again || p.Congested || p.convalescent
+	if needless || unable || tooCostly {
 		return false
 	}
 	if c.Evasive {

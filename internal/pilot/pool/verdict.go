@@ -93,7 +93,12 @@ func (p *Pool) cutShort(c *Carrier) bool {
 	if p.Any(func(o *Carrier) bool { return o.Validated && together(o) }) {
 		return false
 	}
-	return p.AllFreeze || c.filled > c.Heard-minGap || (c.bytes >= leastAllowance || c.Repeated && c.Heard < c.answeredAt+maxGap) && c.Heard < c.Dialled+dial.Window && !p.Any(together)
+	if p.AllFreeze || c.filled > c.Heard-minGap {
+		return true
+	}
+	spentAllowance := c.bytes >= leastAllowance || c.Repeated && c.Heard < c.answeredAt+maxGap
+	young := c.Heard < c.Dialled+dial.Window
+	return spentAllowance && young && !p.Any(together)
 }
 
 // judgeDial gives up a dial that has had its time, which is less if other relays answer.
@@ -107,7 +112,8 @@ func (p *Pool) judgeDial(now Time, c *Carrier) {
 	}
 	// One from well before an outage must fall silent at once, for the sake of the dial that is promised.
 	old := p.Outage() && c.Dialled < p.uplink.Began()-dial.UnderWay
-	if !p.CanAsk() && (!c.Answered || c.Kind.Movable()) && (old || p.due(now, repeats) && p.Budget.Fits(now, c.flow) > now) {
+	mayLookNew := !p.CanAsk() && (!c.Answered || c.Kind.Movable())
+	if mayLookNew && (old || p.due(now, repeats) && p.Budget.Fits(now, c.flow) > now) {
 		p.Close(now, c, c.timeoutReason())
 		return
 	}

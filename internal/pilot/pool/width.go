@@ -31,7 +31,9 @@ func (c *Carrier) Wide(now Time) bool { return now < c.wideTo+wideFor && c.wideT
 
 func (p *Pool) testWidth(now Time, c *Carrier) {
 	// A full queue, too, has room for small packets only.
-	if p.Congested || p.choked(now, c) && c.Delay() > chokedQueue || p.AllFreeze || c.Kind.Ordered() || c.State != Active || !c.Trusted() || c.Unfit != "" {
+	queueFull := p.Congested || p.choked(now, c) && c.Delay() > chokedQueue
+	sound := c.State == Active && c.Trusted() && c.Unfit == ""
+	if queueFull || p.AllFreeze || c.Kind.Ordered() || !sound {
 		return
 	}
 	// The exit's word of its backlog mostly travels in the very packets that are lost, so a doubt does not wait for more of it.

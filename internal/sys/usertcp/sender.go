@@ -199,7 +199,9 @@ func (s *sender) remove(now time.Duration, x run, newest *flight) *flight {
 			// It is the first copy that arrived.
 			if f.covered {
 				continue
-			} else if s.info.Lost--; f.overtaken {
+			}
+			s.info.Lost--
+			if f.overtaken {
 				s.reorder = min(s.reorder+s.info.MinRTT/32, s.smoothed/2)
 			} else {
 				s.margin = max(s.margin, min(s.margin+s.smoothed/64, s.usualMargin()))

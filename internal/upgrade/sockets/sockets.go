@@ -76,7 +76,11 @@ func (s *Set) find(name string) (files []File) {
 func overlap(a, b string) bool {
 	x, errX := netip.ParseAddrPort(a[len("udp "):])
 	y, errY := netip.ParseAddrPort(b[len("udp "):])
-	return errX == nil && errY == nil && a[0] == b[0] && x.Port() != 0 && x.Port() == y.Port() && (x.Addr().IsUnspecified() || y.Addr().IsUnspecified())
+	if errX != nil || errY != nil {
+		return false
+	}
+	samePort := a[0] == b[0] && x.Port() != 0 && x.Port() == y.Port()
+	return samePort && (x.Addr().IsUnspecified() || y.Addr().IsUnspecified())
 }
 
 func (s *Set) dropLocked(unwanted func(File) bool) {
