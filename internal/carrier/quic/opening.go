@@ -48,6 +48,9 @@ type opening struct {
 	leastBody, full int
 	varied          int // how many more packets
 	last            [2]int
+	// stuffs says that the other end reads stuffed packets. Any message can then play a full packet, so
+	// no full blanks go before it and use up what a censor lets pass. See journal/what-arriving-costs.md.
+	stuffs bool
 }
 
 func chance(percent int) bool { return rand.IntN(100) < percent }
@@ -139,7 +142,7 @@ func (o *opening) suits(m carrier.Message) bool {
 	case wholeBody:
 		return size+carrier.MaxPad >= o.leastBody
 	case fullPacket:
-		return len(m.Payload)+carrier.MaxPad >= carrier.MaxPayload
+		return o.stuffs || padsToFull(m)
 	}
 	return true
 }

@@ -2,11 +2,14 @@ package quic
 
 import (
 	"bytes"
+	"net/netip"
 	"slices"
 	"testing"
+	"time"
 
 	"larchway.example/larchway/internal/base/seal"
 	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/sys/udpio"
 )
 
 func TestAnOpeningKeepsEveryMessageAndMakesCopiesUnlike(t *testing.T) {
@@ -50,6 +53,50 @@ func TestOnlyARunOfTinyPacketsIsBrokenUp(t *testing.T) {
 		}
 		if downloading.received([]carrier.Message{long}); downloading.padding(tiny) > 0 {
 			t.Error("a receipt was padded")
+		}
+	}
+}
+
+func TestAMessageOfAnyLengthCanPlayAFullPacket(t *testing.T) {
+	out, in := newPacker(seal.Secret{1}, towardsClient, carrier.DefaultPadding), newUnpacker(seal.Secret{1}, towardsClient)
+	for n := range carrier.MaxPayload + 1 {
+		o := drawResponses()
+		o.parts, o.stuffs = []part{fullPacket, fullPacket}, true
+		sent, packets := carrier.Message{Type: carrier.Data, Exit: 9, Payload: bytes.Repeat([]byte{7}, n)}, 0
+		o.arrange([]carrier.Message{sent}, func(m carrier.Message, size int) {
+			packets++
+			packet := out.packTo(make([]byte, siteDatagram), nil, m, size)
+			got, _, ok := in.unpack(packet, 0)
+			if !ok || len(packet) != carrier.MaxDatagram || got.Exit != sent.Exit || !bytes.Equal(got.Payload, sent.Payload) {
+				t.Fatalf("a message of %d bytes took %d, and %d came out", n, len(packet), len(got.Payload))
+			}
+		})
+		if packets != 1 {
+			t.Fatalf("a message of %d bytes took %d packets", n, packets)
+		}
+	}
+}
+
+func TestOnlyAClientThatSaysSoIsSentStuffedPackets(t *testing.T) {
+	key, from := seal.Secret{1}, netip.MustParseAddrPort("192.0.2.1:1")
+	for _, earlierRelease := range []bool{false, true} {
+		client := newPacker(key, towardsRelay, carrier.DefaultPadding)
+		if earlierRelease {
+			client.flags = shortFlags
+		}
+		p := newPeer(1, key, carrier.DefaultPadding, from, time.Now())
+		p.dressing.Store(true)
+		packet := client.pack(make([]byte, carrier.MaxDatagram), make([]byte, connIDSize), blank(0))
+		if _, ok := p.open(0, udpio.Packet{From: from, Data: packet}, nil); !ok || p.readsStuffed.Load() == earlierRelease {
+			t.Errorf("of an earlier release: %v, opened: %v, taken to read stuffed packets: %v", earlierRelease, ok, p.readsStuffed.Load())
+		}
+	}
+}
+
+func TestAStuffedPacketWithAFalseLengthHoldsNothing(t *testing.T) {
+	for _, text := range [][]byte{nil, {0}, {0, 1}, {1, 0, 0, 0, 4}, {1, 0, 0, 0xff, 0xff}} {
+		if got := unstuff(text); got != nil {
+			t.Errorf("%v held %v", text, got)
 		}
 	}
 }

@@ -8,6 +8,9 @@
 //	flags (1) | connection ID (4, towards the relay only) | number (4) | sealed message | tag (16)
 //
 // The flags' low five bits and the number are masked as in RFC 9001, section 5.4.
+//
+// A message has room for little padding. So a relay can put a short one in a stuffed
+// packet, in which it is followed by any amount of filler and then by its own length.
 package quic
 
 import (
@@ -26,6 +29,10 @@ const (
 	maskedFlags   = 0x1f
 	numberSize    = 4
 	connIDSize    = 4 // the relay's; like Chrome, the client has none
+
+	// These are the two flags that QUIC reserves. A client's says that it can read stuffed packets, and a relay's that this is one.
+	readsStuffedFlag, stuffedFlag = 0x08, 0x10
+	stuffedLengthSize             = 2
 
 	minBody = numberSize + carrier.HeaderSize + seal.Overhead
 )
@@ -93,19 +100,28 @@ type packer struct {
 	sealer  *seal.Sealer
 	masker  masker
 	padding carrier.Buckets
+	flags   byte
 	next    uint64
 }
 
 func newPacker(key seal.Secret, direction string, padding carrier.Padding) packer {
-	return packer{sealer: seal.NewSealer(seal.Derive(key, direction)), masker: newMasker(key, direction), padding: padding.Draw()}
+	flags := byte(shortFlags)
+	if direction == towardsRelay {
+		flags |= readsStuffedFlag
+	}
+	return packer{sealer: seal.NewSealer(seal.Derive(key, direction)), masker: newMasker(key, direction), padding: padding.Draw(), flags: flags}
 }
 
 // pack builds m's packet in buf, which must have room for carrier.MaxDatagram bytes.
 func (p *packer) pack(buf, id []byte, m carrier.Message) []byte { return p.packTo(buf, id, m, 0) }
 
-// packTo pads the packet as near to that size as it can, or in the usual way if that is 0. Only a full message can be followed by more.
+// padsToFull reports whether m's own padding can make it a full message.
+func padsToFull(m carrier.Message) bool { return len(m.Payload)+carrier.MaxPad >= carrier.MaxPayload }
+
+// packTo gives the packet that size, or pads it in the usual way if that is 0. Only a full
+// message can be followed by more. The packet is stuffed if no padding would reach the size.
 func (p *packer) packTo(buf, id []byte, m carrier.Message, size int) []byte {
-	header := append(append(buf[:0], shortFlags), id...)
+	header := append(append(buf[:0], p.flags), id...)
 	header = binary.BigEndian.AppendUint32(header, uint32(p.next))
 	overhead := len(header) + seal.Overhead
 	pad := size - overhead - carrier.HeaderSize - len(m.Payload)
@@ -113,7 +129,10 @@ func (p *packer) packTo(buf, id []byte, m carrier.Message, size int) []byte {
 		pad = p.padding.For(len(m.Payload))
 	}
 	text := carrier.AppendMessage(header[len(header):], m, pad)
-	if len(text) == carrier.MaxMessage {
+	if size > 0 && pad > carrier.MaxPad && !padsToFull(m) {
+		header[0] |= stuffedFlag
+		text = stuff(carrier.AppendMessage(text[:0], m, 0), size-overhead)
+	} else if len(text) == carrier.MaxMessage {
 		// Full packets are as long as the site's, with a connection ID or without.
 		text = append(text, filler[:max(size, carrier.MaxDatagram)-overhead-len(text)]...)
 	}
@@ -122,6 +141,29 @@ func (p *packer) packTo(buf, id []byte, m carrier.Message, size int) []byte {
 	p.masker.toggle(header, sealed)
 	return buf[:len(header)+len(sealed)]
 }
+
+// stuff lengthens an encoded message to size.
+func stuff(text []byte, size int) []byte {
+	length := len(text)
+	text = append(text, make([]byte, size-stuffedLengthSize-length)...)
+	return binary.BigEndian.AppendUint16(text, uint16(length))
+}
+
+// unstuff undoes stuff, and returns nil if text is not its work.
+func unstuff(text []byte) []byte {
+	end := len(text) - stuffedLengthSize
+	if end < 0 {
+		return nil
+	}
+	length := int(binary.BigEndian.Uint16(text[end:]))
+	if length > end {
+		return nil
+	}
+	return text[:length]
+}
+
+// readsStuffed reports whether the sender of a packet that has been unpacked can read stuffed ones.
+func readsStuffed(packet []byte) bool { return packet[0]&readsStuffedFlag != 0 }
 
 // An unpacker opens the packets of one direction. It is for one goroutine at a time.
 type unpacker struct {
@@ -144,6 +186,9 @@ func (u *unpacker) unpack(packet []byte, idSize int) (m carrier.Message, newest,
 	text, number, err := u.opener.Open(sealed[:0], binary.BigEndian.Uint32(header[1+idSize:]), header, sealed)
 	if err != nil {
 		return m, false, false
+	}
+	if header[0]&stuffedFlag != 0 {
+		text = unstuff(text)
 	}
 	m, ok = carrier.ParseMessage(text[:min(len(text), carrier.MaxMessage)])
 	return m, number+1 == u.opener.Next(), ok

@@ -38,6 +38,8 @@ type peer struct {
 	dressMu  sync.Mutex
 	opening  opening
 	habits   siteHabits
+	// readsStuffed is set once the client has said so. Earlier releases do not.
+	readsStuffed atomic.Bool
 
 	outMu   sync.Mutex
 	out     packer
@@ -73,6 +75,9 @@ func (p *peer) open(now time.Duration, packet udpio.Packet, reply func(*peer, ca
 	if !p.heard.Load() {
 		p.heard.Store(true)
 	}
+	if p.dressing.Load() && readsStuffed(packet.Data) {
+		p.readsStuffed.Store(true)
+	}
 	// A packet held back on an old path must not pull the carrier back there.
 	if newest {
 		p.watchdog.Heard(now, m)
@@ -107,6 +112,7 @@ func (p *peer) dress(batch *udpio.Batch, m carrier.Message, to netip.AddrPort) {
 	if size := p.habits.before(m, time.Since(p.accepted)); size > 0 {
 		p.put(batch, blank(size-p.opening.overhead), size, to)
 	}
+	p.opening.stuffs = p.readsStuffed.Load()
 	p.opening.arrange([]carrier.Message{m}, func(m carrier.Message, size int) { p.put(batch, m, size, to) })
 	p.dressing.Store(!p.habits.over())
 }
