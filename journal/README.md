@@ -70,6 +70,7 @@ An entry is *current* if no later one overturns its decision or finding. Otherwi
 | [Searching for a name](searching-for-a-name.md) | Who tries which server name and hello, how the results travel, and what liars can do | Partly replaced by [Tips and liars](tips-and-liars.md) |
 | [Hiding relays from scans](hiding-from-scans.md) | What a visitor with no server name is shown | Current |
 | [The first packets](the-first-packets.md) | How a carrier begins as a page load does, and uploads by GET | Current |
+| [What arriving costs](what-arriving-costs.md) | Openings that hid the first advice, dials after a loss of UDP, and the floor of the first seconds | Current |
 | [The tail of the search for a name](the-tail-of-the-search.md) | Why the last clients find a name late | Current |
 | [Tips and liars](tips-and-liars.md) | Keeping a few accounts from hiding a name that works | Current |
 | [Two uplinks](two-uplinks.md) | Leaving one, returning to it, and keeping a carrier ready on the other | Current |
