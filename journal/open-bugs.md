@@ -27,4 +27,4 @@ The last column says whether a cure was built and measured, or only weighed.
 Two have no entry of their own, and no attempt.
 
 - **`TestAnOverrunPolicerIsNotTakenForTheLinksLoss`.** A tls carrier learns the link's own loss from its short flights. When three carriers' first windows overrun a policer, even those flights lose half, so the policer's drops pass for the link's and the window is not cut.
-- **`TestASessionSoonResumesOnANewCarrierAtHeavyLoss`.** The simulator found it, with seed 591000133 of `weather`. After an outage, a new carrier comes up on a route of 300 ms that loses 30% in bursts, and the session has still not resumed on it 6.7 s later.
+- **`TestASessionSoonResumesOnANewCarrierAtHeavyLoss`.** The simulator found it, with seed 591000133 of `weather`. After an outage, a new carrier comes up on a route of 300 ms that loses 30% in bursts, and the session has still not resumed on it 6.7 s later. That seed no longer shows it, but the bug remains. A scripted outage with a new address on such a route broke P4 in 10 of 1,500 seeds, and the eight that we read had only tls carriers. `TestStreamsSoonMoveAfterAnOutageOnALongAndLossyRoute` plays 200 of them.
