@@ -65,6 +65,27 @@ func TestWhatABrokenSocketHeldTakesNoLoanFromOthers(t *testing.T) {
 	})
 }
 
+func TestManySocketsBuffersLeaveTheirSessionMemoryToSendWith(t *testing.T) {
+	r := newRig(t, nil)
+	x := r.exits[0]
+	p := r.play(x, r.account(fleet.Account{}))
+	st := p.open(r.serve(func(c *net.TCPConn) { _, _ = io.Copy(c, c) }), "request")
+	p.until("the reply", func() bool { return st.Readable() > 0 })
+	x.update(func(s *live, _ session.Time) {
+		const buffer = 128 << 10
+		for range 2 { // what was repaid can be borrowed again
+			k := &socket{session: s}
+			for k.Borrow(buffer) {
+				k = &socket{session: s, borrowed: k.borrowed}
+			}
+			if share := s.core.Share(); k.borrowed < share/2 || k.borrowed > share/4*3+buffer {
+				t.Errorf("buffers took %d bytes of a share of %d", k.borrowed, share)
+			}
+			k.Repay(k.borrowed)
+		}
+	})
+}
+
 func tcpInfo(c *net.TCPConn) (info *unix.TCPInfo) {
 	_ = must(c.SyscallConn()).Control(func(fd uintptr) { info = must(unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)) })
 	return info

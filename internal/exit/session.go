@@ -35,6 +35,8 @@ type live struct {
 	// charged streams are those that cost a streamCost. Of them, closed have no socket any more.
 	charged int
 	closed  []*stream
+	// buffers is what all its sockets have borrowed for the kernel.
+	buffers int
 
 	task        loop.Task
 	turnAt      session.Time // of the turn that is running, or zero

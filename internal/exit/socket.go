@@ -122,19 +122,23 @@ func (s *live) within(f func(now session.Time)) {
 	}
 }
 
-// Borrow implements egress.Lender.
+// Borrow implements egress.Lender. A connection that is never idle keeps its loan, so many of those, as a
+// hop has, could take the session's whole share. Its streams would then each send only their floor in a round trip.
 func (k *socket) Borrow(n int) bool {
-	if !k.session.core.Borrow(n) {
+	s := k.session
+	if s.buffers+n > s.core.Share()/4*3 || !s.core.Borrow(n) {
 		return false
 	}
 	k.borrowed += n
-	k.session.exit.memory.kernel.Add(int64(n))
+	s.buffers += n
+	s.exit.memory.kernel.Add(int64(n))
 	return true
 }
 
 // Repay implements egress.Lender.
 func (k *socket) Repay(n int) {
 	k.borrowed -= n
+	k.session.buffers -= n
 	k.session.core.Repay(n)
 	k.session.exit.memory.kernel.Add(-int64(n))
 }

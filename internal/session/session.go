@@ -207,6 +207,9 @@ func (s *Session) Borrow(n int) bool {
 	return 2*n <= s.loan.Headroom() && s.loan.Take(n)
 }
 
+// Share returns how many bytes the session may borrow in all, with those that it holds.
+func (s *Session) Share() int { return s.loan.Held() + s.loan.Headroom() }
+
 // Repay undoes Borrow.
 func (s *Session) Repay(n int) { s.loan.Charge(-n) }
 
