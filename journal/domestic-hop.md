@@ -82,4 +82,34 @@ These runs came after tls carriers had changed, on three cores that several runs
 
 The first load for 50 users came to 18 Mbit/s, on a link that carries 14 after its loss. It is now 0.2 Mbit/s each, on a border of 100 Mbit/s.
 Even so, 50 clients and the middlebox used all of the three cores, and the run collapsed. In the collapse, users sent the hop twice what they received, and the hop's repair nearly tripled that.
-Whether a hop with enough CPU carries 50 users within the target is not known. Four runs at once on the same cores made a clean link look thirty times slower, and were discarded.
+Four runs at once on the same cores made a clean link look thirty times slower, and were discarded.
+
+## Fifty users, and buffers that took a session's memory
+
+On a quiet AMD EPYC with eight cores for each run, 50 users who browse had a fetch p99 of 1,348 to 1,487 ms in four runs, against a target of 1 s. Their median page took over 5 s, though the cores were mostly idle.
+Twenty users, on another machine, had 239 ms and 584 ms. So something ran out between the two.
+
+    sudo larchway lab hop --users 50 --seed 1 --profile lossy,rate-down=100M,rate-up=100M
+
+The first guess was the controller. A trace showed it taking the link of 100 Mbit/s for one of 25 to 50, since the delays' scatter of 1 to 3 ms passed for a queue. With 6 ms more of target it found the link's rate, but the slowest pages still took 11 s.
+Pages were slow on a border with no loss too. So that estimate is wrong, and is unchanged, but it was not the cause.
+
+Each user's carrier was moving about 100 KB a second, and the exit's session for the hop had no memory left to borrow. It held 15 MB, of which its streams' bytes were under 0.1 MB.
+The rest was lent to the kernel's buffers of its 100 connections to the inner relay. A buffer repays only after 5 s of silence, which a carrier in use seldom has, and each loan had only to leave as much again as it took.
+With no headroom, a stream may hold only its floor of 16 KiB. Now a session's buffers together may take three quarters of its share. No other fraction was tried. A session with a few fast streams seldom reaches this one, since one loan is at most half of what is free.
+
+These six runs of 60 s were side by side on that machine, with four cores each. No fetch failed, and no stream broke.
+
+| Seeds 1; 2; 3 | Before | After | Target |
+|---|---|---|---|
+| Fetch p50, ms | 263; 254; 274 | 222; 227; 224 | |
+| Fetch p99, ms | 1,466; 1,242; 1,373 | 249; 339; 265 | 1,000 |
+| Page p50, ms | 5,606; 5,193; 5,350 | 646; 770; 730 | |
+| Page p99, ms | 19,284; 16,627; 17,950 | 1,084; 1,542; 1,073 | |
+
+`TestManySocketsBuffersLeaveTheirSessionMemoryToSendWith` fails without the limit. A hop's session still has only the share of any other, so more users on a fuller exit may meet the floor again. That was not measured.
+
+## Blocked gates on a quiet machine
+
+Twelve runs of `lab hop --block-gates --for 24s` on 2cb55afb had two cores each, and seeds 1 to 12. No request failed, and no stream broke.
+The download's longest stall was 2.32, 2.32, 2.53, 2.56, 2.57, 2.58, 2.67, 3.08, 3.29, 3.37, 3.39 and 3.43 s, and the slowest fetch took 2.6 to 4.3 s. So the target of 3 s was **missed in five runs of twelve**, and a busy machine was not the cause.

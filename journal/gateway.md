@@ -119,3 +119,4 @@ These are four runs of `BenchmarkGateway` on 2cb55afb, side by side, each on fiv
 | A lone client's download, Mbit/s | 170 | 168 | 170 | 168 | |
 
 So the targets are met where the machine keeps time. All four runs draw the same arrivals, and the waits of pages and video segments were not kept.
+Two more runs, on four cores each, followed [a limit on sockets' buffers](domestic-hop.md#fifty-users-and-buffers-that-took-a-sessions-memory). Their ratios were 1.07 and 1.05, with 0.46 cores and 163 and 159 MB, and the median page took 456 and 450 ms.

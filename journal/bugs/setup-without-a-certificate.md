@@ -15,4 +15,6 @@
 
 A relay's fault is cut to 256 bytes on its way to the operator, and the issuer's own words came last, after the name had been repeated three times. The fault now starts with those words.
 
+**Renewal** had no fault. Two servers behind NAT had certificates of 13 minutes, one for a name and one for its address. Each relay renewed at its check after 10 minutes, and a client's fetches every 30 s went on past the first certificate's end.
+
 **Tests.** `domain_linux_test.go` and `domain_test.go` in `internal/fleet/setup`.
