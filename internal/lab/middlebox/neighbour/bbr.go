@@ -39,6 +39,7 @@ type bbr struct {
 
 	round, roundEnds int                 // the latter in segments delivered
 	rates            [rateRounds]float64 // the highest of each recent round
+	rated            int                 // the last round that has a place in rates
 	minRTT, minRTTAt time.Duration
 
 	bestRate   float64 // in start-up
@@ -91,11 +92,13 @@ func (b *bbr) acked(d *Download, a ack) {
 	newRound := a.delivered >= b.roundEnds
 	if newRound {
 		b.round, b.roundEnds = b.round+1, d.delivered
-		b.rates[b.round%rateRounds] = 0
 	}
-	b.rates[b.round%rateRounds] = max(b.rates[b.round%rateRounds], a.rate)
+	b.takeRate(a)
+	if a.unhurried {
+		b.policer = policerGuess{}
+	}
 	b.watchForPolicer(d, a)
-	b.changeState(d, a, newRound)
+	b.changeState(d, a, newRound && !a.unhurried)
 	b.watchRTT(d, a)
 
 	paceGain, windowGain := startGain, startGain
@@ -111,6 +114,17 @@ func (b *bbr) acked(d *Download, a ack) {
 		d.gap = gap
 	}
 	b.setWindow(d, a, b.flight(windowGain))
+}
+
+// takeRate ignores a low rate that the application caused, and ages no older one for it.
+func (b *bbr) takeRate(a ack) {
+	if a.unhurried && a.rate < slices.Max(b.rates[:]) {
+		return
+	}
+	for ; b.rated < b.round; b.rated++ {
+		b.rates[(b.rated+1)%rateRounds] = 0
+	}
+	b.rates[b.round%rateRounds] = max(b.rates[b.round%rateRounds], a.rate)
 }
 
 func (b *bbr) changeState(d *Download, a ack, newRound bool) {

@@ -75,6 +75,7 @@ type Download struct {
 	timerFrom    time.Duration
 	probed       bool
 	timeouts     int // in a row
+	idleUntil    int // in segments delivered: until then, the rate is that of a stream that had run dry
 }
 
 // A segment remembers what had been delivered when it was sent, for a sample of the rate.
@@ -84,6 +85,7 @@ type segment struct {
 	delivered               int
 	deliveredAt, lastSentAt time.Duration
 	piece                   *piece
+	unhurried               bool // it left before idleUntil
 }
 
 // An event is the arrival of a segment, or of its ACK.
@@ -175,7 +177,7 @@ func (d *Download) send() {
 		size += p.size - Payload
 	}
 	at, ok := d.data(d.now, size)
-	d.inFlight.push(segment{d.now, !ok, d.delivered, d.deliveredAt, d.lastSentAt, p})
+	d.inFlight.push(segment{d.now, !ok, d.delivered, d.deliveredAt, d.lastSentAt, p, d.delivered < d.idleUntil})
 	if ok {
 		d.arriving.push(event{at, d.sent, p})
 	}

@@ -28,6 +28,9 @@ func (d *Download) Finite() *Download {
 func (d *Download) Write(now time.Duration, size int, deliver func()) {
 	s := d.stream
 	d.now = max(d.now, now)
+	if s.empty() && float64(d.inFlight.len()) < d.window {
+		d.idleUntil = d.delivered + d.inFlight.len() + 1
+	}
 	for size > 0 {
 		if n := len(s.unsent); n == 0 || s.unsent[n-1].size == Payload {
 			p := new(piece)
