@@ -121,6 +121,7 @@ func (l *link) dial(ctx, unanswered context.Context, uplinks *uplink.Finder, out
 		Began:     l.began,
 		Repeated:  l.repeated,
 		Worked:    l.worked,
+		Proxied:   l.proxied,
 		Siblings:  &c.siblings,
 		Lean:      out.Lean,
 		Patient:   out.Patient,
@@ -204,6 +205,12 @@ func (l *link) worked(ago time.Duration) {
 	now := l.client.lock()
 	defer l.client.unlock(now)
 	l.client.pilot.HandleWorked(now, l.id, now-ago)
+}
+
+func (l *link) proxied() {
+	now := l.client.lock()
+	defer l.client.unlock(now)
+	l.client.pilot.HandleProxied(l.id)
 }
 
 // Expendable implements carrier.SkipHandler. A session repairs its own packets, but not its joins.

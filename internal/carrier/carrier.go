@@ -91,6 +91,8 @@ type Options struct {
 	// Worked may be called, from any goroutine, when a tls carrier's TCP has made a
 	// round trip that began at most so long ago, though messages may be held up.
 	Worked func(ago time.Duration)
+	// Proxied may be called once, from any goroutine, when it is plain that a proxy ends a tls carrier's TCP.
+	Proxied func()
 	// Siblings is the same for all of a client's dials, or nil.
 	Siblings *Siblings
 	// Lean leaves the post-quantum key share out of the hello, and pads nothing

@@ -165,7 +165,7 @@ func (c *conn) upgrade(secure *utls.UConn, exact *recordReader, t carrier.Target
 		if c.varies && t.Padding > 0 {
 			c.toDress = dressedRecords
 		}
-		c.worked = o.Worked
+		c.worked, c.route.proxied = o.Worked, o.Proxied
 		c.route.took(time.Since(asked))
 		return nil
 	case err == nil:

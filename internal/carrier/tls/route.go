@@ -12,11 +12,18 @@ import (
 // has two legs, each with its own TCP, and a message's round trip takes at least twice the
 // shorter's. So one that was much quicker than that shows that there is only one.
 
-// timedFor is how long one ping is waited for, before another is timed.
-const timedFor = time.Second
+const (
+	// timedFor is how long one ping is waited for, before another is timed.
+	timedFor = time.Second
+	// The two ends of one TCP find about the same least round trip. They are of two if one's is
+	// unlikeFactor times the other's, and unlikeMargin more.
+	unlikeFactor, unlikeMargin = 3, 20 * time.Millisecond
+)
 
 // A route is what a client knows of the way to its relay.
 type route struct {
+	proxied func() // nil at a relay, and once it has been called; the reader's
+
 	mu   sync.Mutex
 	trip time.Duration // the least of any message and its answer, or 0
 	far  time.Duration // the least of the relay's TCP, or 0 if it has not said
@@ -31,6 +38,24 @@ func (r *route) whole(near time.Duration) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.trip > 0 && r.trip < min(near, r.far)*3/2
+}
+
+// split reports whether it is known not to. A proxy half way passes for none.
+func (r *route) split(near time.Duration) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.far > 0 && max(near, r.far) > unlikeFactor*min(near, r.far)+unlikeMargin
+}
+
+// compareLegs follows the relay's word of its own.
+func (s *stream) compareLegs() {
+	tell := s.route.proxied
+	if s.route.proxied = nil; tell == nil {
+		return
+	}
+	if r, known := inspect(s.socket.raw); known && s.route.split(r.minRTT) {
+		tell()
+	}
 }
 
 // sent notes a message that has been queued.

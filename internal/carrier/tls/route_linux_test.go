@@ -116,6 +116,25 @@ func TestATCPThatEndsAtAProxyIsNotVouchedFor(t *testing.T) {
 	}
 }
 
+func TestLegsThatDifferShowAProxy(t *testing.T) {
+	const ms = time.Millisecond
+	for _, k := range []struct {
+		name      string
+		near, far time.Duration
+		want      bool
+	}{
+		{"a proxy beside the relay", 170 * ms, ms, true},
+		{"a proxy beside the client", 20 * ms, 150 * ms, true},
+		{"no proxy, and a queue during the handshake", 60 * ms, 150 * ms, false},
+		{"no proxy, and a busy machine on a LAN", ms, 15 * ms, false},
+		{"a relay that does not tell", 170 * ms, 0, false},
+	} {
+		if got := (&route{far: k.far}).split(k.near); got != k.want {
+			t.Errorf("with %s, split is %t", k.name, got)
+		}
+	}
+}
+
 // The readings are those of a route with no proxy, so only the relay could tell the two apart.
 func TestAProxyBesideARelayThatDoesNotTellIsNotVouchedFor(t *testing.T) {
 	const trip = 100 * time.Millisecond

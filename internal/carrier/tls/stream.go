@@ -256,6 +256,7 @@ func (s *stream) obey(m carrier.Message) (joined carrier.Message, ok bool) {
 		s.peerOutOfOrder.Store(true)
 	case m.Exit == farLeg:
 		s.route.told(m.Payload)
+		s.compareLegs()
 	case m.Exit == reassembled:
 		s.behindBox.Store(s.pools == clientPools)
 	case m.Exit == skipState:

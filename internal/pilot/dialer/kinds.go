@@ -305,8 +305,8 @@ func (s *Situation) spareKind(hopeful int) (kind carrier.Kind) {
 	if s.lacksFallback() && !s.isBlocked(carrier.TLS) {
 		return carrier.TLS
 	}
-	if s.Proxied && s.History.count < dial.Limit && hopeful < s.size() && !s.answered(carrier.QUIC) && s.udpWasTried() {
-		return carrier.TLS // UDP gets its next try once the first minute's dials have been spent on the pool
+	if s.fillsFirst(hopeful) {
+		return carrier.TLS
 	}
 	// A start with a second carrier and a try of that kind could leave no place for a restart.
 	tight := s.History.count == 2 && s.Pool.Budget.Worst(s.Now).Free(s.Now) <= 2 && !s.Freezes()
@@ -364,6 +364,9 @@ func (s *Situation) lookAgain(w want) (want, bool) {
 		}
 		retry, blocked = s.blocked(kind)
 		w.Dial.Kind = kind
+	}
+	if at, owed := s.owedTry(); owed {
+		w.Dial.Kind, retry, blocked = carrier.QUIC, at, true
 	}
 	if !blocked || !s.Pool.InUse || s.Pool.Any((*pool.Carrier).Unanswered) {
 		return w, false

@@ -120,6 +120,8 @@ func (s *Situation) spare() (want, bool) {
 	case mode == Degraded && (freezes || n.hopeful == 0 || w.Dial.Kind.Ordered() || s.Pool.Queue(s.Now) > longQueue):
 		// A dial may freeze, and a lone carrier stall, so a spare is worth more than a reserve.
 		w.reserve, w.spread = 0, 0
+	case !n.unordered && s.scarce():
+		w.reserve, w.spread = 0, 0
 	case !n.unordered:
 		w.reserve, w.spread = 1, 0 // each tls carrier adds its share of the rate
 	case h.count < pool.Size && (mode == Degraded || !s.Pool.Slow()) || freezes && n.trusted < 2:
@@ -160,7 +162,7 @@ func (s *Situation) spent(c *pool.Carrier) bool {
 		return true
 	case c.State == pool.Dialing:
 		return c.Answered && s.Now > c.Dialled+longDial && !c.Kind.Ordered()
-	case c.State == pool.Failed && c.Kind.Ordered() && s.Now > max(c.Changed, c.Heard, s.Pool.Budget.Uplink.Ended())+orderedHope:
+	case c.State == pool.Failed && c.Kind.Ordered() && s.Now > max(c.Changed, c.Heard, s.Pool.Budget.Uplink.Ended())+s.hope():
 		return true
 	case c.Expected == advice.Freezes && !c.Validated && !s.History.allFreeze:
 		return true

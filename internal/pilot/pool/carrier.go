@@ -97,15 +97,16 @@ type Carrier struct {
 	Held bool
 
 	// The owner sets these.
-	Path       Path
-	Busy       bool           // a session has something to send through it, or awaits an answer
-	Expected   advice.Verdict // of its relay, from history and the fleet
-	SingledOut bool           // the fleet has found its address blocked, by some kind
-	Home       bool           // it carries a trickle, and waits for no turn
-	BeganBy    Time           // the packet that its relay first answered had left, if the driver can tell
-	Repeated   bool           // its handshake made good a lost packet
-	Vouched    bool           // it needs no validation
-	Unfit      string         // why it should be replaced although its relay answers
+	Path        Path
+	Busy        bool           // a session has something to send through it, or awaits an answer
+	Expected    advice.Verdict // of its relay, from history and the fleet
+	SingledOut  bool           // the fleet has found its address blocked, by some kind
+	Home        bool           // it carries a trickle, and waits for no turn
+	BeganBy     Time           // the packet that its relay first answered had left, if the driver can tell
+	Repeated    bool           // its handshake made good a lost packet
+	BehindProxy bool           // its TCP ends before the relay
+	Vouched     bool           // it needs no validation
+	Unfit       string         // why it should be replaced although its relay answers
 
 	flow       *dial.Flow
 	ending     dial.Ending
