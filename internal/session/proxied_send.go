@@ -23,7 +23,7 @@ func (s *Session) draftProxied(d *draft, usable []*path) *path {
 	}
 	short := next != nil && next.lane() == shortLane
 	signals := pending(&s.signals.urgent) || s.canOpen() && !s.suspect(usable[0])
-	if !signals && (!short || late) {
+	if !signals && (!short || late != nil) {
 		if p := s.draftCopy(d, paths); p != nil {
 			return s.finishProxied(d, p)
 		}
@@ -112,8 +112,8 @@ func (s *Session) addFlights(d *draft, short bool) {
 		switch st, late := s.nextProxied(); {
 		case st == nil || (st.lane() == shortLane) != short:
 			return
-		case late:
-			s.pipes.proxy.late.served(st, st.addData(d))
+		case late != nil:
+			late.servedLate(st, st.addData(d))
 		default:
 			s.turns.served(st, st.addData(d))
 		}

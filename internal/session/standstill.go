@@ -186,7 +186,8 @@ func (st *Stream) addNeeded(d *draft) {
 	if st.trickles() {
 		defer st.addUnsent(d, size)
 	}
-	if st.waiting() && !s.allFreeze {
+	// Behind a proxy a lone path has no room for a copy, which could only arrive after the first.
+	if needless := s.turns.proxied && st.trickles(); st.waiting() && !s.allFreeze && !needless {
 		st.out.Repeat(uint64(size))
 		s.turns.add(st) // in case they do not all fit
 	}
