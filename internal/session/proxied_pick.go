@@ -23,6 +23,8 @@ const (
 	provenRounds = 6
 	// It is tightRounds too while over pressedShare of the last pressedMemory urgent packets have had a wait of pressedWait.
 	pressedShare, pressedMemory, pressedWait = 0.4, 200, 1.3
+	// Where a path carries wideBytes in spite of holes, they wait for those and not for window, so long flights do not yield.
+	wideBytes = 20 * MaxPacket
 	// A pause is over once no path holds a long flight, or more than pausedBytes of short ones.
 	pausedBytes = 6 * MaxPacket
 	// A path that has held a packet for over promptRounds most likely has a hole.
@@ -100,6 +102,8 @@ func (s *Session) holed() bool {
 // pressed reports that datagrams and short flights often wait.
 func (s *Session) pressed() bool { return s.pipes.proxy.waited.Value > pressedShare }
 
+func (p *path) wide() bool { return p.carriesBare() > wideBytes }
+
 // longPath returns the path for the next packet of a long flight, or nil if that must wait.
 func (s *Session) longPath(paths []*path) *path {
 	if s.pausing(paths) {
@@ -128,7 +132,7 @@ func (s *Session) besideShortFlights(paths []*path) (open []*path, rounds float6
 		rounds = freeRounds
 	}
 	rounds = tightRounds + (rounds-tightRounds)*max(1-s.ownQueue()/longQueue, 0)
-	if s.pressed() {
+	if s.pressed() && !slices.ContainsFunc(paths, (*path).wide) {
 		rounds = tightRounds
 	}
 	n := len(paths)

@@ -103,3 +103,31 @@ func TestALoneJobHasTheLinkBehindAProxy(t *testing.T) {
 		t.Errorf("%.3f of a call was on time on a slow link", r.OnTime)
 	}
 }
+
+// Three TCPs carry about three fifths of these fetches. Most of those must be quick, so little may go to streams that are then left to wait.
+func TestAProxyThatCannotCarryAllFinishesWhatItBegins(t *testing.T) {
+	t.Parallel()
+	var fetches model.Waits
+	for seed := range uint64(3) {
+		r := testkit.Must(model.Measure("tcp-only,loss=10%,rtt=200ms,tcp-proxy=cubic", "main", 3, 30*time.Second, seed+1))
+		fetches = append(fetches, r.Fetches...)
+	}
+	if wait := fetches.Percentile(0.4); wait > 7*time.Second {
+		t.Errorf("the quickest two fifths of the fetches took up to %v", wait)
+	}
+}
+
+func TestPagesPassAProxyThatIgnoresLoss(t *testing.T) {
+	t.Parallel()
+	var pages model.Waits
+	for seed := range uint64(6) {
+		r := testkit.Must(model.Measure("tcp-only,loss=7%,rtt=140ms,jitter=25ms,queue=1s,tcp-proxy=bbr", "main", 3, 20*time.Second, seed+1))
+		pages = append(pages, r.Pages...)
+		if wait := r.Fetches.Percentile(0.9); wait > 2500*time.Millisecond {
+			t.Errorf("seed %d: fetches took %v", seed+1, wait)
+		}
+	}
+	if wait := pages.Percentile(0.5); wait > 7*time.Second {
+		t.Errorf("the median page took %v", wait)
+	}
+}
