@@ -24,8 +24,7 @@ const (
 	// It is tightRounds too while over pressedShare of the last pressedMemory urgent packets have had a wait of pressedWait.
 	pressedShare, pressedMemory, pressedWait = 0.4, 200, 1.3
 	// Where a path carries wideBytes in spite of holes, they wait for those and not for window, so long flights do not yield.
-	// Such a window has holes in its resends too, and needs wideRounds in place of freeRounds to grow.
-	wideBytes, wideRounds = 20 * MaxPacket, 4
+	wideBytes = 20 * MaxPacket
 	// A pause is over once no path holds a long flight, or more than pausedBytes of short ones.
 	pausedBytes = 6 * MaxPacket
 	// A path that has held a packet for over promptRounds most likely has a hole.
@@ -129,14 +128,11 @@ func (s *Session) longPath(paths []*path) *path {
 // round trips' worth each may hold. The newest path is kept clear of them, and another for copies.
 func (s *Session) besideShortFlights(paths []*path) (open []*path, rounds float64) {
 	rounds = calmRounds
-	wide, holed := slices.ContainsFunc(paths, (*path).wide), s.now < s.pipes.stalledAt+s.rounds(holeRounds)
-	if holed && wide {
-		rounds = wideRounds
-	} else if holed {
+	if s.now < s.pipes.stalledAt+s.rounds(holeRounds) {
 		rounds = freeRounds
 	}
 	rounds = tightRounds + (rounds-tightRounds)*max(1-s.ownQueue()/longQueue, 0)
-	if s.pressed() && !wide {
+	if s.pressed() && !slices.ContainsFunc(paths, (*path).wide) {
 		rounds = tightRounds
 	}
 	n := len(paths)
