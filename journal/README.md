@@ -112,7 +112,8 @@ An entry is *current* if no later one overturns its decision or finding. Otherwi
 | [One controller for TCP](one-controller-for-tcp.md) | A relay reports its segments' fates, and the exit paces every carrier | Current |
 | [Phones on real links](phones-on-real-links.md) | Why fades, policers and neighbours cost more over tls than over UDP | Current |
 | [A relay that lies](a-relay-that-lies.md) | Its reports are checked against receipts and the other relays | Current |
-| [Behind a proxy](behind-a-proxy.md) | Spending a stock TCP's window on short flights | Current |
+| [Behind a proxy](behind-a-proxy.md) | Spending a stock TCP's window on short flights | Partly replaced by the next |
+| [Overload behind a proxy](overload-behind-a-proxy.md) | More carriers, finishing the streams that are begun, and pages behind BBR | Current |
 | [tls through a small bucket](tls-through-a-small-bucket.md) | Telling a policer's drops from a link's loss, by where in a burst they fall | Current |
 | [Copies on a thin uplink](copies-on-a-thin-uplink.md) | When a tls link is full, and a rule that hurt lossy links | Current |
 | [tls at 30% loss, measured again](tls-at-heavy-loss-again.md) | Why two measurements differed, and a lossy link that passed for a policer | Current |
