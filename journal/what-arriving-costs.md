@@ -35,6 +35,64 @@ On `freeze-25` it was 0.9 and 0.5 KB against 0.0 and 1.1, which shows nothing. *
 The learned rule flagged 8, 1 and 3 of 20 quic carriers in three captures with no loss, beside 3, 4 and 13 of Chromium's 56 connections. Before the change it flagged 1 and 4 of 20, beside 0 and 4.
 None of those separates, but the first is within one connection of doing so. We took no capture under loss. Clients and nodes of 66f486e9 and of this build fetched 3 MB rightly in both pairings, on each kind.
 
+## Four ways back to quic
+
+We played the groups of `lab outages` with nine users in ten losing UDP, at a time drawn evenly over the visit. That is about 16 times their share in `people`. The traces of the worst showed dials going to quic, or to relays that freeze, while the client knew better ones.
+
+1. **It had met no freeze.** [The turn to TCP](bugs/dials-after-udp-is-lost.md) needed one, and a new fleet finds a freeze only from several users' word. It now also applies while the fleet vouches for only some of the account's relays.
+2. **A carrier had just come up.** The others had last been heard before that, so their silence was put down to something else. Only those that had failed by then are now left out.
+3. **One SYN was lost.** If TCP then passed elsewhere, the client blamed its relays and spent up to three dials on quic. One ignored dial over UDP now ends that belief.
+4. **At heavy loss** the quick dials were quic, tls and quic. They are now quic, tls and tls.
+
+These are percentages of all fetches, in 40 groups from seed 501. We had traced other seeds for the first three changes, and these for the fourth.
+
+| Change | Over 2 s | Over 5 s | Failed |
+|---|---|---|---|
+| None | 5.84 | 4.17 | 2.11 |
+| The first alone | 5.08 | 3.48 | 1.85 |
+| The second alone | 5.68 | 4.00 | 2.09 |
+| The third alone | 5.44 | 3.72 | 1.71 |
+| Those three | 4.30 | 2.64 | 1.16 |
+| **All four** | 3.97 | 2.24 | 0.83 |
+
+The ordinary population, in 150 groups that we had not seen, is `lab outages --seed 3001 --groups 150`. We did not run it with real packets.
+
+| Before; after | Over 2 s | Over 5 s | Failed | p99, s |
+|---|---|---|---|---|
+| After a loss of UDP | 0.31; 0.20 | 0.25; 0.13 | 0.125; 0.031 | |
+| Everyone | 1.90; 1.79 | 0.63; 0.51 | 0.171; 0.077 | 3.40; 3.11 |
+
+A young client with no advice gains nothing, since it has one SYN to send. That stays a known issue.
+
+**The cost** is the fourth change's, for a client whose relays are all burned at 30% loss. These are mean stalls in seconds on `hostile`, over 150 or 160 seeds.
+
+| | Before it | After it |
+|---|---|---|
+| UDP is blocked, with no advice | 53.0 | 35.7 |
+| The relays are burned, with no advice | 10.3 | 10.8 |
+| The relays are burned, with advice | 7.3 | 9.3 |
+
+The first change also applies to a small fleet on a network that freezes nothing, until each of its relays has been used. A block of the relays in use then costs one dial more. We did not measure that.
+
+### What did not pay
+
+These have 45 other groups, where the first three changes gave 1.88% over 5 s and 0.73% failed.
+
+| Further change | Over 5 s | Failed | Against |
+|---|---|---|---|
+| Give up the probing flow once UDP is known to be lost, and prefer the least busy of the silent relays | 1.77 | 0.68 | Within the noise |
+| That, and go back to the silent relays once a quic dial is ignored | 1.81 | 0.78 | No gain |
+| Those, and all but stop dialling quic | 1.75 | 0.71 | No gain. Applied to every network, these made a lone client stand for 52 s and not 9 when 8 of 12 relays were burned |
+| Stop at three carriers while dials are short | 2.50 | 1.41 | We had expected a dial in hand to be worth more than a fourth carrier |
+| Keep one tls carrier wherever flows may freeze | 0.88 | 0.51 | See below |
+
+The last is a real gain, but in `people` it is about 0.06% of all fetches. Every user of such a network would pay [a third more data when idle](a-fallback-over-tcp.md), and every relay a TCP connection for each. We did not run a storm with it, and left it.
+
+### The lone client whose relays are burned
+
+With no advice it still stands for 10 s on average at 3% loss, where 66f486e9 stood for 3. We keep that price. Its first dial must be staked on a block of UDP or of the relays.
+A silent relay over TCP always mends the first, while an unused one mends either only if it does not freeze. That is under half of the time, since the client has taken the good relays that it found. The same stake took a loss of UDP from 50 s to 7.
+
 ## The first seconds, and their floor
 
 A newcomer with no UDP can dial tls after 1 s, and needs six round trips to its first fetch's end. Half of those carriers freeze, and the next dial is a second later. These are percentages of all fetches in `people` that take over 2 s, at a round trip of 140 ms.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/base/testkit"
 )
 
@@ -33,5 +34,64 @@ func TestAClientThatLosesUDPKeepsToTCPThoughARelayFreezes(t *testing.T) {
 	}
 	if len(long) > 2 || len(long) > 0 && slices.Max(long) > 120 {
 		t.Fatalf("a stream stood for over 45 s in %d of %d seeds: %.0f s", len(long), seeds, long)
+	}
+}
+
+// dialsAfterUDPIsBlocked blocks UDP under the client that prepare has started, and returns the kinds of its next dials.
+func dialsAfterUDPIsBlocked(t *testing.T, network string, seed uint64, prepare func(*trial)) (kinds []string) {
+	score := must(Row{Name: "lost-udp", network: network, play: func(r *trial) {
+		prepare(r)
+		r.onEvent = func(e report.Event) {
+			if e.Name == report.Dial {
+				kinds = append(kinds, e.Kind)
+			}
+		}
+		r.begin()
+		testkit.Check(t, r.Fault("set block-udp=true"))
+		r.end(10 * second)
+	}}.Try(seed, false, Options{}))
+	testkit.Check(t, errors.Join(score.Broken...))
+	return kinds
+}
+
+// In a new fleet, the client's own carriers can be all that is known to work. Any other relay may freeze.
+func TestAClientThatHasMetNoFreezeTurnsToTCPIfFewRelaysAreVouchedFor(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		kinds := dialsAfterUDPIsBlocked(t, "clean", seed+1, func(r *trial) {
+			r.shareAdvice()
+			r.warm(period{20 * second, 30 * second})
+		})
+		if len(kinds) == 0 || kinds[0] != "tls" {
+			t.Errorf("seed %d: it dialled %v", seed+1, kinds)
+		}
+	}
+}
+
+// The fourth carrier's handshake ends after the others were last heard, and before they have failed.
+func TestUDPThatIsBlockedAsACarrierComesUpIsNoticed(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		kinds := dialsAfterUDPIsBlocked(t, "clean", seed+1, func(r *trial) {
+			r.shareAdvice()
+			r.start(false)
+			r.every(second, r.fetch)
+			r.RunUntil(minute, func() bool { return r.result.Events[report.CarrierUp] == 4 })
+		})
+		if len(kinds) == 0 || kinds[0] != "tls" {
+			t.Errorf("seed %d: it dialled %v", seed+1, kinds)
+		}
+	}
+}
+
+// Half of all single SYNs fail at this loss, so one that does is no reason to go back to quic.
+func TestAtHeavyLossOneQuickDialGoesOverUDP(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	for seed := range uint64(12) {
+		kinds := dialsAfterUDPIsBlocked(t, "hostile,burn-every=0", seed+1, func(r *trial) { r.warm(settled) })
+		if len(kinds) >= 3 && slices.Equal(kinds[:3], []string{"quic", "tls", "quic"}) {
+			t.Errorf("seed %d: it dialled %v", seed+1, kinds)
+		}
 	}
 }

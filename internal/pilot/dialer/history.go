@@ -219,7 +219,7 @@ func (h *History) Answered(now Time, c *pool.Carrier) {
 	if h.everUp && !overUDP(c.Kind) && slices.ContainsFunc(h.tries, contrasts) {
 		h.udp.state = udpLost
 	} else if h.udp.state == udpSilent && slices.ContainsFunc(h.tries, func(t try) bool { return t.refuge && t.stage == ways.Answer }) {
-		h.udp.state = udpWorks // TCP passes, but not to the silent relays, so it is they that are blocked
+		h.udp.state = udpDoubted // TCP passes, but not to the silent relays, so it is probably they that are blocked
 	}
 	// One answer says that this is no outage, however its handshake ends. More that
 	// lead nowhere come from something nearer, such as a transparent proxy.
@@ -317,6 +317,9 @@ func (h *History) closed(now Time, p *pool.Pool, c *pool.Carrier, from pool.Stat
 	}
 	if wasDial && c.Answered {
 		h.liveRoute = new(c.Route)
+	}
+	if !c.Answered && overUDP(c.Kind) {
+		h.udp.ignored()
 	}
 	if !c.Answered && !c.Judged {
 		h.silent = c.Relay.Addr

@@ -27,9 +27,8 @@ const (
 	// costLossy is added for an ordered kind's quick dials on a lossy link, where an old flow's probes leave them no place to repeat.
 	// That is only where flows freeze and a lone carrier was lost, since a blocked relay is then far likelier than blocked UDP.
 	costLossy = 1.2
-	// When the carriers over UDP have fallen silent together, a dial over TCP gets past a block of UDP as well as one of their
-	// relays. So TCP has the lead, unless more SYNs than heavyLoss go unanswered. Then costSilent gives it the second quick dial.
-	heavyLoss, costSilent = 0.4, 0.4
+	// costSilent is added for UDP's quick dials when its carriers have fallen silent together.
+	costSilent = 0.4
 	// costDeaf is added for a kind whose dial would be given up before its answer could come.
 	costDeaf = 2
 	// mereChance is how unlikely loss must be to explain a kind's silence, before an outage leaves it.
@@ -179,7 +178,7 @@ func (s *Situation) rescueKind(device string) carrier.Kind {
 		return kind
 	}
 	h, likeliest := s.History, s.likeliestKind()
-	if s.udp() == udpSilent && s.Pool.Loss() < heavyLoss {
+	if s.tcpLeads() {
 		likeliest = s.kindOver(carrier.TCP)
 	}
 	return s.cheapest(func(kind carrier.Kind) (cost float64) {

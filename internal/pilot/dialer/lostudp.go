@@ -16,7 +16,7 @@ import (
 // first carrier over TCP lasts, and the spares beside it show that UDP is blocked. Where flows freeze it may not,
 // so the client goes by the silence itself, and takes TCP to relays that are known not to freeze. The relays of the
 // silent carriers are such, but it may be they that are blocked, so an unused one that the fleet vouches for comes first.
-// See journal/bugs/dials-after-udp-is-lost.md and journal/bugs/dials-spent-on-burned-relays.md.
+// See journal/bugs/dials-after-udp-is-lost.md, journal/bugs/dials-spent-on-burned-relays.md and journal/what-arriving-costs.md.
 
 // together is how far apart two carriers can last have been heard, if one fault silenced both.
 const together = 2 * time.Second
@@ -25,13 +25,17 @@ const together = 2 * time.Second
 // before they are taken for blocked. Until then they have every second dial over TCP.
 const refugeDoubt = 0.3
 
+// heavyLoss is the share of unanswered SYNs from which a single one is a poor first try.
+const heavyLoss = 0.4
+
 // A udpState is what has become of UDP since a carrier over it last came up.
 type udpState uint8
 
 const (
-	udpWorks  udpState = iota // as far as is known
-	udpSilent                 // its trusted carriers have fallen silent together
-	udpLost                   // and TCP has been answered where UDP was not
+	udpWorks   udpState = iota // as far as is known
+	udpSilent                  // its trusted carriers have fallen silent together
+	udpDoubted                 // but one of their relays has ignored TCP too, which passes elsewhere
+	udpLost                    // TCP has been answered where UDP was not
 )
 
 // A udpLoss is the evidence that UDP has just been blocked. It is no strike, since the link may have been down instead.
@@ -39,7 +43,7 @@ type udpLoss struct {
 	state udpState
 	// relays are those of the silent carriers, until each has had a dial over TCP.
 	relays []ways.Place
-	// passed is when a carrier over UDP last came up or back. Those that were silent by then had some other trouble.
+	// passed is when a carrier over UDP last came up or back. Those that had failed by then had some other trouble.
 	passed Time
 }
 
@@ -51,7 +55,7 @@ func (l *udpLoss) failed(p *pool.Pool) {
 		return
 	}
 	lost := slices.DeleteFunc(slices.Clone(p.Carriers), func(c *pool.Carrier) bool {
-		return !overUDP(c.Kind) || !lostTrusted(c) || c.Heard < l.passed
+		return !overUDP(c.Kind) || !lostTrusted(c) || c.Changed <= l.passed
 	})
 	var lastHeard Time
 	for _, c := range lost {
@@ -68,6 +72,14 @@ func (l *udpLoss) failed(p *pool.Pool) {
 	}
 }
 
+// ignored takes a dial over UDP that went unanswered. If the relays had been blamed, their
+// silence over TCP was more likely a lost packet or a single blocked address.
+func (l *udpLoss) ignored() {
+	if l.state == udpDoubted {
+		l.state = udpLost
+	}
+}
+
 // dialled takes a dial over TCP, and reports whether it goes to the relay of a silent carrier.
 func (l *udpLoss) dialled(r *fleet.Relay) bool {
 	i := slices.Index(l.relays, ways.PlaceOf(r))
@@ -79,11 +91,35 @@ func (l *udpLoss) dialled(r *fleet.Relay) bool {
 
 // udp returns the state that the dials go by.
 func (s *Situation) udp() udpState {
+	state := s.History.udp.state
+	if state == udpWorks || state == udpDoubted {
+		return udpWorks
+	}
 	// A carrier over TCP that has fallen silent young has most likely frozen, though an outage leaves nothing to prove that by.
-	if state := s.History.udp.state; state != udpWorks && (s.Freezes() || state == udpLost && s.History.shortLived > 0) {
+	frozeSince := state == udpLost && s.History.shortLived > 0
+	if frozeSince || s.Freezes() || s.vouchedInPart() {
 		return state
 	}
 	return udpWorks
+}
+
+// vouchedInPart reports whether the fleet has seen carriers last at some of the account's relays, and not at others.
+// That is the first sign of a network that freezes flows, since the fleet finds a freeze only from several users' word.
+func (s *Situation) vouchedInPart() bool {
+	relays, vouched := s.Directory.Relays(), 0
+	for _, r := range relays {
+		if s.worksSomehow(r.Addr) {
+			vouched++
+		}
+	}
+	return vouched > 0 && vouched < len(relays)
+}
+
+// tcpLeads reports whether TCP is the likelier kind after a joint silence, since it gets past a block of UDP as well
+// as one of the relays. At heavy loss UDP has one dial first, whose copies make its silence telling.
+func (s *Situation) tcpLeads() bool {
+	ignored := func(t try) bool { return overUDP(t.Kind) && t.stage == ways.Answer }
+	return s.udp() == udpSilent && (s.Pool.Loss() < heavyLoss || slices.ContainsFunc(s.History.tries, ignored))
 }
 
 // flees reports whether w is a dial over TCP that takes UDP for blocked. Until one is answered,
