@@ -98,22 +98,3 @@ func TestALinkThatVariesIsSeldomTakenForAThrottle(t *testing.T) {
 		return w.count(report.Dial) <= pilot.MaxCarriers+1
 	})
 }
-
-// Retries all wait behind the queue, so the first ping to meet it must leave soon after the last that was answered.
-func TestASuddenQueueOnALinkThatStallsRaisesNoAlarm(t *testing.T) {
-	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
-		w.busy()
-		queue := func(rtt string) {
-			w.fault("set rtt=" + rtt)
-			w.Run(3 * second)
-			w.fault("set rtt=100ms")
-			w.Run(w.between(8*second, 10*second))
-		}
-		queue("900ms") // which shows what kind of link this is
-		for range 4 {
-			queue("1700ms")
-		}
-		w.expect(report.CarrierAbandoned, 0)
-		return 0
-	})
-}

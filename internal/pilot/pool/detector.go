@@ -286,7 +286,7 @@ func (p *Pool) pingGap(now Time, c *Carrier) (gap time.Duration, wanted bool) {
 	} else if c.misses == 0 && c.usedAt < c.usedFrom+minGap {
 		gap += min(max(c.worked-c.pinged, 0), gap) // around a lone exchange, a session's round trip stands for one ping
 	}
-	often := min(p.queuedGap(c), p.stallingGap(now))
+	often := p.queuedGap(c)
 	if gap = min(gap, often); (p.Congested || p.choked(now, c) && !p.Lossy()) && !wantPongs {
 		if p.shortLastCall(now, c) {
 			return leastGap, true

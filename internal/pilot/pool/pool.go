@@ -104,7 +104,6 @@ type Pool struct {
 	overrun        Time       // when a queue last kept every carrier failed
 	sparedTo       Time       // the pings of short last calls will have been earned again then
 	stallsUntil    Time       // the link is known to stall until then; see stall.go
-	burstsUntil    Time       // and the user is known to load it
 	convalescent   bool       // that was lately, and a crowd's filler would bring it back
 	lastUnanswered Time       // when a dial was last given up
 	suspects       []*Carrier // closed, and waiting for a witness; see verdict.go
@@ -137,7 +136,6 @@ func (p *Pool) Tick(now Time, c Conditions) Time {
 		p.overrun = now
 	}
 	p.convalescent = p.overrun > 0 && now < p.overrun+convalescence
-	p.noteBursts(now)
 	p.detectOutage(now)
 	for _, c := range slices.Clone(p.Carriers) {
 		if twin := p.Twin(c); c.State == Dialing && twin != nil && twin.Alive() {

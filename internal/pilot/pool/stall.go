@@ -28,24 +28,6 @@ func (p *Pool) noteStall(now Time, c *Carrier, asked Time) {
 	}
 }
 
-// stallingGap returns the longest gap between routine pings on a link that stalls, and Never on any other. Retries only
-// wait behind a sudden queue, so whether a carrier outlasts one depends on how soon after its last answer the first ping left.
-// A client that only trickles makes no such queue, and its pings would be a large part of its traffic.
-func (p *Pool) stallingGap(now Time) time.Duration {
-	bytesAreScarce := p.Congested || p.crawls() || p.SaveData
-	if !p.InUse || now >= min(p.stallsUntil, p.burstsUntil) || bytesAreScarce {
-		return Never
-	}
-	return maxGap / 2
-}
-
-// noteBursts remembers that the carriers have brought more than a trickle.
-func (p *Pool) noteBursts(now Time) {
-	if p.Rate >= chokedRate {
-		p.burstsUntil = now + stallMemory
-	}
-}
-
 // SharesDelays reports whether c's delays seem to be those of the whole link. Whichever
 // carrier was sampled during a stall would otherwise look slower than the rest.
 func (p *Pool) SharesDelays(now Time, c *Carrier) bool {
