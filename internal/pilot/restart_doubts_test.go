@@ -17,7 +17,21 @@ func TestAClientWhoseFirstCarrierNeverAnsweredDialsAsPromisedAfterARestart(t *te
 	})
 }
 
-// One change moves that flow, and the others with it.
+// Its first dial's repeat and a keep-alive that is on its way are so far apart that one change cannot have moved both.
+func TestAClientThatIsKilledDuringAKeepAliveDialsAsPromisedThoughItsFirstDialRepeated(t *testing.T) {
+	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
+		w.fault("blackout for=200ms")
+		w.mustFetch(1000, 5*second)
+		w.Run(15 * second)
+		w.lull()
+		sent := w.Sent()
+		w.until(25*second, "keep-alive", func() bool { return w.Sent() > sent })
+		w.Restart()
+		return w.mustFetch(1000, 30*second)
+	})
+}
+
+// One change moves the flow that never had a pong, and the others with it.
 func TestOneChangeOfAddressBesideSuchACarrierKeepsTheLimitAfterARestart(t *testing.T) {
 	for at := 100 * time.Millisecond; at < 8*second; at += 700 * time.Millisecond {
 		t.Run(at.String(), func(t *testing.T) {
