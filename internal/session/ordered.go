@@ -66,6 +66,7 @@ type pipes struct {
 	reservedTo    Time
 	callTo        Time // datagrams are expected until then
 	backedUpTo    Time
+	apartAt       Time          // several were last open together
 	least         time.Duration // round trip, of any
 	route         routeMeter
 	proxy         proxy

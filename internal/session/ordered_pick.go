@@ -22,8 +22,7 @@ const (
 	reserveEach, reserveMost = 200 * time.Millisecond, 15 * time.Second
 	// A call keeps its path through a pause this long, as when the other direction stalls.
 	callMemory = 2 * time.Second
-	// lastPipeBulk is all the bulk that a path takes while its siblings lag, or for
-	// siblingWait in the hope of one.
+	// lastPipeBulk is all the bulk that a path takes for siblingWait, in the hope that a sibling joins or catches up.
 	lastPipeBulk, siblingWait = 24 * MaxPacket, 4 * time.Second
 	// A path whose oldest packet is this late may have timed out.
 	latePipe = 600 * time.Millisecond
@@ -59,6 +58,7 @@ func (s *Session) keepApart() {
 // belongs in a repair block.
 func (s *Session) pickPipe(usable []*path, kind work, l lane, next *Stream) (p *path, protect bool) {
 	s.pipes.alone = len(usable) == 1
+	s.noteSiblings(usable)
 	if kind == workStream && l != shortLane {
 		if p = s.bulkPipe(usable, next); p != nil {
 			p.pipe.bulkTo = p.next + 1
@@ -144,7 +144,7 @@ func (s *Session) bulkPipe(usable []*path, next *Stream) (best *path) {
 		default:
 			open = open[:1]
 		}
-	case len(open) == 1 && (s.lonePipe() == nil || s.now < open[0].pipe.firstAt+siblingWait) && open[0].inflight > lastPipeBulk:
+	case len(open) == 1 && open[0].inflight > lastPipeBulk && s.awaitsSibling(open[0]):
 		return nil
 	}
 	// Their carriers share the link as equals, so long transfers must make room for short flights that back up.
@@ -156,6 +156,25 @@ func (s *Session) bulkPipe(usable []*path, next *Stream) (best *path) {
 		}
 	}
 	return best
+}
+
+// noteSiblings remembers when bulk and short flights last had a path each.
+func (s *Session) noteSiblings(usable []*path) {
+	open := 0
+	for _, p := range usable {
+		if !p.lagging() {
+			open++
+		}
+	}
+	if open > 1 {
+		s.pipes.apartAt = s.now
+	}
+}
+
+// awaitsSibling reports that p, the only open path, may soon have another beside it.
+// One that is retired or avoided can stay in the session for a minute, and is not waited for that long.
+func (s *Session) awaitsSibling(p *path) bool {
+	return s.now < p.pipe.firstAt+siblingWait || s.now < s.pipes.apartAt+siblingWait && s.lonePipe() == nil
 }
 
 func (p *path) bulkRank() uint64 {

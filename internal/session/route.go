@@ -64,11 +64,14 @@ type share struct {
 	seen      time.Duration // the least of this one
 	poorAt    Time          // since when weight has been below poorWeight
 	avoidedTo Time
+	excused   bool // for one long queue
 }
 
 const (
 	minWeight, poorWeight = 1.0 / 64, 1.0 / 6
 	throttledAfter        = 10 * time.Second
+	// A Skipped path keeps excusedWeight after its first long queue, if that stays within longestExcused.
+	excusedWeight, longestExcused = 0.5, 1500 * time.Millisecond
 	// One good sample makes up for at most this many rounds without any.
 	maxRegainRounds = 10
 )
@@ -199,9 +202,16 @@ func (s *Session) reviewQueue(p *path) {
 		// The whole link stalled, and the others have only been measured since.
 	case s.avoided(p):
 		p.share.avoidedTo = s.now + avoidFor
+		if p.delay.Queue > longestExcused {
+			p.share.weight = minWeight
+		}
 	default:
 		s.presumeAllLost(p) // its own timeout has grown with its queue
 		p.share.avoidedTo, p.share.weight = s.now+avoidFor, minWeight
+		if p.Loses && !p.share.excused && p.delay.Queue <= longestExcused {
+			// The queue may have been in its own kernel, whose window is small at first. A throttle's will come back.
+			p.share.excused, p.share.weight = true, excusedWeight
+		}
 		// What the controller learned there is not true of the link. But if that
 		// seems so again and again, every path is throttled.
 		if s.now >= s.route.forgetAt {

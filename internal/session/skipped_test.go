@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"larchway.example/larchway/internal/lab/model"
 	"larchway.example/larchway/internal/session"
 )
 
@@ -58,5 +59,42 @@ func TestAPathThatSkipsComesAfterAQUICOneAndIsLeftAloneWhileBlocked(t *testing.T
 	})
 	if sent[1] < payload {
 		t.Errorf("with the first blocked, the paths sent %v", sent)
+	}
+}
+
+// firstIsCalledThrottled reports whether a phone says so of its first carrier within 30 s.
+func firstIsCalledThrottled(w *model.World, p *model.Pair) bool {
+	for range 30 {
+		w.Run(time.Second)
+		if status, _ := p.Client.Path(1); status.Throttled {
+			return true
+		}
+	}
+	return false
+}
+
+// A new carrier's kernel has a small window at first. The pilot retires a path that is called throttled.
+func TestOneStallOfAPhonesKernelIsNotAThrottle(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		w := world(t, "tcp-only,loss=20%; 3s: throttle relay=1 dir=up rate=100k for=600ms", 1+seed)
+		p := w.Connect(3)
+		p.Call(30 * time.Second)
+		w.Every(100*time.Millisecond, 30*time.Second, func() { p.Fetch(new(model.Waits)) })
+		if firstIsCalledThrottled(w, p) {
+			t.Errorf("seed %d: a stall was taken for a throttle", 1+seed)
+		}
+	}
+}
+
+func TestAPhoneFindsAThrottleThatLasts(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		w := world(t, "tcp-only,loss=10%; 3s: throttle relay=1 dir=up rate=64k for=1m", 1+seed)
+		p := w.Connect(3)
+		p.Transfer(true)
+		if !firstIsCalledThrottled(w, p) {
+			t.Errorf("seed %d: it was missed", 1+seed)
+		}
 	}
 }

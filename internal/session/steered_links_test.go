@@ -6,6 +6,7 @@ import (
 
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/lab/model"
+	"larchway.example/larchway/internal/lab/traffic"
 )
 
 // poolOnAPhone runs the main job for 20 s with each of a few seeds. The phone's carriers join one by one.
@@ -88,5 +89,24 @@ func TestAPhonesPagesAreQuickBesideBBRInAShortBuffer(t *testing.T) {
 		t.Fatalf("a median of %v and a p95 of %v beside %.1f Mbit/s are far worse than the known issue's", median, slowest, r.Transfer)
 	case slowest > 4*time.Second:
 		t.Fatalf("the slowest pages took %v", slowest)
+	}
+}
+
+// A retired carrier stays until the dial gate allows another, which can take a minute.
+func TestAPhonesPagesDoNotWaitForARetiredCarrier(t *testing.T) {
+	t.Parallel()
+	w := world(t, "tcp-only", 1)
+	p := w.Connect(2)
+	download := p.Transfer(false)
+	w.Every(200*time.Millisecond, 20*time.Second, func() { p.Fetch(new(model.Waits)) })
+	w.Run(5 * time.Second)
+	p.Client.RetirePath(p.Client.Now(), 2)
+	w.Run(5 * time.Second)
+	var pages model.Waits
+	before := download.Read
+	w.Every(time.Second, 10*time.Second, func() { p.Page(&pages, traffic.SmallPage) })
+	w.Run(15 * time.Second)
+	if slowest, got := pages.Percentile(1), download.Read-before; slowest > 5*time.Second || got < 6e6 {
+		t.Errorf("pages took up to %v, and %d bytes were downloaded", slowest, got)
 	}
 }
