@@ -5,6 +5,9 @@ import "time"
 // floodLasts is about how long relays go on resending what a flood has lost.
 const floodLasts = 2 * time.Second
 
+// mostOwed is under maxDebt. A packet that may pass all that the pacer remembers is not paced at all.
+const mostOwed = maxDebt * 4 / 5
+
 // Resent accounts for bytes that a relay has sent on its own, such as the resends of its TCP.
 func (c *Controller) Resent(now time.Duration, size int) {
 	c.policer.resends = true
@@ -22,7 +25,7 @@ func (c *Controller) Unpaced(now time.Duration) Stamp { return Stamp{At: now, To
 // for that, since they have already left: a policer has dropped them, or a queue holds it up as long.
 func (c *Controller) Owed(now time.Duration) time.Duration {
 	c.policer.owed = min(c.policer.owed, c.pacer.Debt(now))
-	return c.policer.owed
+	return min(c.policer.owed, mostOwed)
 }
 
 // Misled starts afresh, since a relay's reports were false. Any flood that they caused
