@@ -181,7 +181,7 @@ func (c *Controller) Resolved(now time.Duration, s Stamp, streak int) {
 			p.unhurried++
 		}
 		if p.background.Weight <= firstPackets {
-			p.proven = p.background.Value
+			p.proven = min(p.background.Value, priorLoss) // they may have met a policer too
 		}
 	default:
 		c.test(now, s, streak)
