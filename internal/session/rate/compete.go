@@ -22,8 +22,6 @@ const (
 	calmFor = time.Second
 	// fullMemory outlasts the time that TCP takes to fill a deep buffer again.
 	fullMemory = time.Minute
-	// A queue of over fadeQueue, and over fadeGrowth times its mean in queueMemory, is that of a fade.
-	fadeQueue, fadeGrowth, queueMemory = 200 * time.Millisecond, 1.3, 8 * time.Second
 	// A delay that is level for so many rounds, and so long, is a longer route.
 	levelRounds, levelFor = 4, time.Second
 )
@@ -41,8 +39,6 @@ type competition struct {
 	first     time.Duration // the delay then
 	queuedAt  time.Duration // when the last round with a queue ended
 	fullAt    time.Duration // and the last in which it overflowed
-
-	meanDelay time.Duration
 
 	dropped     float64 // the share of packets that the queue has dropped of late
 	retreat     int     // rounds left
@@ -83,24 +79,15 @@ func (c *Controller) beginCompeting(now time.Duration) {
 
 // holdShare takes a reading during a competition, and keeps the rate within bounds.
 func (c *Controller) holdShare(now time.Duration, r reading, v interval) {
-	m, k, before := &c.competition, &c.capacity, c.standing.before
-	m.meanDelay += scale(r.delay-m.meanDelay, min(max(v.took, 0), LongQueue).Seconds()/queueMemory.Seconds())
+	k, before := &c.capacity, c.standing.before
 	fair := fairShare * c.link.rate(before)
-	if !c.link.even() && r.delay < m.first+2*c.Tolerance()+2*c.noise && m.dropped < crowdDrops/2 {
+	if !c.link.even() && r.delay < c.competition.first+2*c.Tolerance()+2*c.noise && c.competition.dropped < crowdDrops/2 {
 		fair = max(fair, min(fairShare*before, 8*fair))
 	}
 	k.rate, k.usual = min(max(k.rate, min(fair/8, minStartRate)), fair), fair
-	switch {
-	case k.stretch > 0.5:
+	if k.stretch > 0.5 {
 		k.rate = follow(k.rate, v.sent, v.took, capacityMemory) // the link has slowed, and trains will soon say so
-	case k.stretch < 0.1 && r.delay < c.standing.highest/2 && m.retreat == 0 && !m.tentative:
-		k.rate = fair // it has recovered, and a round behind its queue may take a second
 	}
-}
-
-// usualQueue returns the longest queue that the neighbour explains. What is more comes of a fade.
-func (m *competition) usualQueue() time.Duration {
-	return max(scale(m.meanDelay, fadeGrowth), fadeQueue)
 }
 
 // compete takes a round of competition, and ends that or sets the rate for the next.

@@ -99,16 +99,9 @@ func (c *Controller) window(now time.Duration, h Haste) float64 {
 	// On a steady link a missing receipt was most likely lost, so the sender goes on
 	// through a lull. The more the link varies, the more likely that it has stopped.
 	span := trip + max(target+f.gap*7/10, least+f.lull+lullMargin-(target-least)/2)
-	switch m := &c.competition; {
-	case !m.on:
-	case m.tentative:
+	if m := &c.competition; m.on && m.tentative {
 		span += m.first - f.gap/2
-	case h != Urgent && c.last.delay > m.usualQueue():
-		// Half of a fade's queue is ours. Long flights give that back, for the sake of short ones.
-		usual := m.usualQueue()
-		span = scale(span+usual+c.rtt/4, usual.Seconds()/c.last.delay.Seconds())
-		return c.capacity.rate*span.Seconds() + 3*packet
-	default:
+	} else if m.on {
 		span += c.last.delay + c.rtt/4
 	}
 	switch {
