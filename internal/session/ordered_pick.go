@@ -22,7 +22,7 @@ const (
 	reserveEach, reserveMost = 200 * time.Millisecond, 15 * time.Second
 	// A call keeps its path through a pause this long, as when the other direction stalls.
 	callMemory = 2 * time.Second
-	// lastPipeBulk is all the bulk that a path takes for siblingWait, in the hope that a sibling joins or catches up.
+	// lastPipeBulk is all the bulk that a path takes in the hope that a sibling joins or catches up. Pages wait only for siblingWait.
 	lastPipeBulk, siblingWait = 24 * MaxPacket, 4 * time.Second
 	// A path whose oldest packet is this late may have timed out.
 	latePipe = 600 * time.Millisecond
@@ -171,10 +171,14 @@ func (s *Session) noteSiblings(usable []*path) {
 	}
 }
 
-// awaitsSibling reports that p, the only open path, may soon have another beside it.
-// One that is retired or avoided can stay in the session for a minute, and is not waited for that long.
+// awaitsSibling reports that bulk should wait for another path beside p, the only open one, and leave that to short flights.
+// A sibling that is retired can stay for a minute. A download waits that long, but pages would fail.
 func (s *Session) awaitsSibling(p *path) bool {
-	return s.now < p.pipe.firstAt+siblingWait || s.now < s.pipes.apartAt+siblingWait && s.lonePipe() == nil
+	if s.now < p.pipe.firstAt+siblingWait {
+		return true
+	}
+	pages := s.turns.classes[1].Len()+s.turns.classes[2].Len() > 0
+	return s.lonePipe() == nil && (!pages || s.now < s.pipes.apartAt+siblingWait)
 }
 
 func (p *path) bulkRank() uint64 {

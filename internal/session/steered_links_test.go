@@ -97,16 +97,15 @@ func TestAPhonesPagesDoNotWaitForARetiredCarrier(t *testing.T) {
 	t.Parallel()
 	w := world(t, "tcp-only", 1)
 	p := w.Connect(2)
-	download := p.Transfer(false)
-	w.Every(200*time.Millisecond, 20*time.Second, func() { p.Fetch(new(model.Waits)) })
+	p.Transfer(false)
+	var fetches, pages model.Waits
+	w.Every(200*time.Millisecond, 20*time.Second, func() { p.Fetch(&fetches) })
 	w.Run(5 * time.Second)
 	p.Client.RetirePath(p.Client.Now(), 2)
 	w.Run(5 * time.Second)
-	var pages model.Waits
-	before := download.Read
 	w.Every(time.Second, 10*time.Second, func() { p.Page(&pages, traffic.SmallPage) })
 	w.Run(15 * time.Second)
-	if slowest, got := pages.Percentile(1), download.Read-before; slowest > 5*time.Second || got < 6e6 {
-		t.Errorf("pages took up to %v, and %d bytes were downloaded", slowest, got)
+	if page, fetch := pages.Percentile(1), fetches.Percentile(0.5); page > 5*time.Second || fetch > 450*time.Millisecond {
+		t.Errorf("pages took up to %v, and the median fetch %v", page, fetch)
 	}
 }
