@@ -18,9 +18,6 @@ const (
 	resumeShare = 0.97
 	// A limit that took long to find is believed for longer.
 	longBelief = 15 * time.Second
-	// Where relays resend, each overshoot starts a flood of resends. The rate then grows by only
-	// cautiousGain a round, from cautiousShare of the limit on.
-	cautiousGain, cautiousShare = 0.02, 0.8
 )
 
 // setLimit sends at that rate from now on, and starts a phase.
@@ -90,8 +87,6 @@ func (c *Controller) endDip(now time.Duration) {
 		switch {
 		case first:
 			p.foundTo = now + 4*c.round // bulk now takes more flows, which may each have such a limit
-		case p.resends:
-			p.foundTo = now + longBelief
 		case p.deeper || passing < 2*slowRate:
 			p.foundTo = max(p.foundTo, now+longBelief)
 		case !again && p.above(p.high.loss, low.loss) < sureEvidence || c.queues():
@@ -130,9 +125,6 @@ func (c *Controller) gainLimit(now time.Duration) float64 {
 	p, rate := &c.policer, c.capacity.rate
 	if now >= p.foundTo+longBelief || rate >= 4*p.found {
 		return maxGain
-	}
-	if p.resends && rate > cautiousShare*p.found {
-		return cautiousGain
 	}
 	return min(0.04+rate*c.round.Seconds()/yieldBytes, 0.25)
 }
