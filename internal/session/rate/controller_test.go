@@ -56,3 +56,29 @@ func TestAbsurdReportsOfTrainsGiveAFiniteRate(t *testing.T) {
 		}
 	}
 }
+
+func TestShortFlightsArePacedAfterAFloodOfResends(t *testing.T) {
+	c := NewController(testRTT)
+	c.Resent(0, 1<<20)
+	sent := 0
+	for ok, _ := c.Ready(0, c.Owed(0)); ok && sent < 1000; ok, _ = c.Ready(0, c.Owed(0)) {
+		c.Sent(0, packet, true, Urgent)
+		sent++
+	}
+	if sent > 10 {
+		t.Errorf("%d packets left at one instant", sent)
+	}
+}
+
+func TestAHeavyLossOfTheFirstPacketsIsTested(t *testing.T) {
+	c := NewController(testRTT)
+	c.Resent(0, packet)
+	start := c.Rate()
+	for i := range 2 * firstPackets {
+		now := time.Second + time.Duration(i)*10*time.Millisecond
+		c.Resolved(now+testRTT, c.Sent(now, packet, true, Unhurried), i%2)
+	}
+	if c.policer.phase != dipping {
+		t.Errorf("half was lost, and the rate went from %.0f to %.0f without a dip", start, c.Rate())
+	}
+}
