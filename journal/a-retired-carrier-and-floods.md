@@ -60,7 +60,7 @@ so a flood that loses 70% is reported as 20 to 30%. The limit is then set too hi
 On 120 links of up to 20 Mbit/s with a neighbour and no UDP, 9.7% of fetches took over 2 s. Their floor has 1.3%, and they have 6.6% even with no pages and no download. With UDP those are 4.8, 1.1 and 4.1%.
 
 Nearly all come in the fades of slow mobile links. The neighbour's window stays in the queue while the link slows to 100 or 200 KB/s, and five fetches a second with a call need about as much as our half.
-Two thirds of the excess delay is in the link's queue, so sending faster only moves the wait there. Bulk explains a third of the excess at most.
+Two thirds of the excess delay is on the link, in its queue or behind holes, so sending faster only moves the wait there. Bulk explains a third of the excess at most.
 
 | Tried, with no UDP | Excess, as a share of that before |
 |---|---|
@@ -87,5 +87,5 @@ The target is 40% of the link, which we miss already. More repeats, or a gentler
 
 **On the walk recording**, repeats are the lost download. Without them it is 5.5 Mbit/s in place of 4.7, fetch p50 and p99 are 357 and 814 ms in place of 292 and 690, and 93% of the call is on time in place of 96.
 
-**At 4 Mbit/s for each flow**, the fourth release never reached the limit: its download had 1.2 Mbit/s and its page p95 was 7.9 s. We now find the limit by overshooting it, which gives 2.2 to 3.0 Mbit/s and 2.7 to 3.8 s.
-About one fetch in a hundred then loses a segment, and waits one more round trip.
+**At 4 Mbit/s for each flow**, the fourth release's download had 1.2 Mbit/s and its page p95 was 7.9 s. Bulk now takes all flows but one and keeps testing their limit, which gives 2.2 to 3.0 Mbit/s and 2.7 to 3.8 s.
+The median fetch is the same, and p99 is one round trip longer, which fits a segment that is lost in those tests. We did not follow single fetches to prove that.
