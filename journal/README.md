@@ -111,6 +111,7 @@ An entry is *current* if no later one overturns its decision or finding. Otherwi
 | [tls beside a neighbour](tls-beside-a-neighbour.md) | Competing without running away, and why the session's controller cannot own tls | Partly replaced by [One controller for TCP](one-controller-for-tcp.md) |
 | [One controller for TCP](one-controller-for-tcp.md) | A relay reports its segments' fates, and the exit paces every carrier | Current |
 | [Phones on real links](phones-on-real-links.md) | Why fades, policers and neighbours cost more over tls than over UDP | Current |
+| [Slow pages at 30% loss, neighbours and policers](a-retired-carrier-and-floods.md) | A carrier that was wrongly retired, floods of resends, and three prices that stay | Current |
 | [A relay that lies](a-relay-that-lies.md) | Its reports are checked against receipts and the other relays | Current |
 | [Behind a proxy](behind-a-proxy.md) | Spending a stock TCP's window on short flights | Partly replaced by the next |
 | [Overload behind a proxy](overload-behind-a-proxy.md) | More carriers, finishing the streams that are begun, and pages behind BBR | Current |
