@@ -38,7 +38,7 @@ The model's BBR now has Linux's rule for a sender with little to say, which the 
 ## What each gained
 
 These have real packets. Each row is twenty far users of `people` behind CUBIC, picked by a filter on the draw that is not in the tree. Seed 501 was used for tuning, with 100 s for each build in turn.
-Seed 777 was not, and both builds ran at once for 120 s. Five cores were 86 to 94% busy in the worst 10 s of each run, so none is valid by the lab's rule, though timers were at most 4 ms late in the three whose figure was read.
+Seed 777 was not, and both builds ran at once for 120 s. Five cores were 86 to 94% busy in the worst 10 s of each run, so none is valid by the lab's rule, though timers were at most 4.1 ms late.
 
 | Seed | Build | Carriers | Over 3 s, % | Over 5 s, % | Failed, % | `P4.progress` |
 |---|---|---|---|---|---|---|
@@ -47,6 +47,8 @@ Seed 777 was not, and both builds ran at once for 120 s. Five cores were 86 to 9
 | | Those, the order and the trickles | 2.68 | 68 | 43 | 18 | held |
 | 777 | Before | 2.29 | 77 | 63 | 36 | held |
 | | All | 2.72 | 74 | 49 | 23 | held |
+
+User 10 then failed about 460 fetches in place of 539, in one run of its group whose cores were up to 97% busy. Neither of those two runs broke a promise.
 
 These are from the model, for 46 such users with two to four carriers. Its proxy carries about a third more than Linux's.
 
@@ -62,7 +64,7 @@ These are from the model, for 46 such users with two to four carriers. Its proxy
 The proxy had nothing unsent in a fifth of `ss`'s samples, which is why holding more fails fewer. It makes the others slower, so it was not kept. The last row would stop every user's datagrams for one point.
 
 With 99 other users on one carrier, streams that stood for 5 s fell from 870 to 517 with the new order and trickles, and on two from 73 to 67. But the number of episodes hardly moved, from 26 to 22 and from 3 to 4.
-**So `P4.progress` can still break on such a link.** We take those episodes for the proxy's timeouts in a row, which no sender can shorten, but did not trace them packet by packet.
+**So `P4.progress` can still break on such a link.** We did not trace those episodes. The proxy's timeouts in a row would explain some, and what the exit sends before it has found the proxy may explain others.
 
 ## Behind BBR
 
@@ -76,6 +78,17 @@ These are 33 far users in the model, on a seed that was not used to find the cha
 
 The last is the commit "Give long flights four round trips behind a proxy that ignores loss", which was taken back. At 8% loss a wide window takes about three round trips to arrive in order, so with three it hardly grows.
 That is most of why a download behind BBR gets less than in release 0.4. Each step towards that rate made fetches slower, and they come first.
+
+With real packets, on `tcp-only,loss=8%,rtt=170ms,jitter=25ms,queue=1s,tcp-proxy=bbr`, the gain and the price were both larger. Each row has six seeds of 45 s, which ran side by side with timers 4.8 ms late.
+
+| Long flights | Fetch p99, ms | Pages failed, % | Download, Mbit/s |
+|---|---|---|---|
+| Yield | 2,085 (1,919 to 2,251) | 98 (87 to 100) | 0.04 |
+| Hold 2.2 round trips' worth while short ones wait | 2,274 (1,991 to 2,562) | 55 (0 to 100) | 0.06 |
+| Do not yield (kept) | 2,926 (1,899 to 3,206) | 11 (0 to 64) | 1.4 (0.2 to 1.7) |
+
+Three other seeds gave a p99 of 2.3 s before and 4.5 s after (1.9 to 5.8), with 76% of pages failed before and none after. We took the price, since a user who loads no page has no use for quick fetches.
+On `tcp-only,loss=5%,tcp-proxy=bbr` the download stayed at 10.4 Mbit/s, where release 0.4 had 13.0.
 
 Behind CUBIC the download and the pages fell for the same reason. At 5% loss the carriers together have about what the fetches and the call need, so whatever a download got, it took from them.
 

@@ -40,40 +40,55 @@ func TestSomeFetchesAreQuickWhereAProxyCannotCarryAll(t *testing.T) {
 // Two TCPs carry about a third of these fetches. The others are late, but none may wait 5 s for a byte.
 func TestEveryStreamMovesWhereAProxyCannotCarryAll(t *testing.T) {
 	t.Parallel()
-	const d, patience = 40 * time.Second, 30 * time.Second
 	for seed := range uint64(4) {
 		w := testkit.Must(model.NewWithProxy("tcp-only,loss=4%,rtt=500ms,jitter=25ms,queue=1s,tcp-proxy=cubic", seed+1))
-		p := w.Connect(2)
-		p.Transfer(false)
-		w.Run(3 * time.Second)
-		p.Call(d)
-		var longest time.Duration
-		w.Every(200*time.Millisecond, d, func() {
-			c, done := p.Open(), false
-			began, movedAt, read := w.Now, w.Now, uint64(0)
-			c.Fetch(func() { done = true })
-			var watch func()
-			watch = func() {
-				if c.App.Read > read {
-					read, movedAt = c.App.Read, w.Now
-				}
-				longest = max(longest, w.Now-movedAt)
-				switch {
-				case done:
-				case w.Now > began+patience:
-					c.App.OnRead = nil
-					c.App.Abort()
-				default:
-					w.After(50*time.Millisecond, watch)
-				}
-			}
-			watch()
-		})
-		w.Run(d)
-		if longest >= 5*time.Second || len(w.Faults) > 0 {
+		if longest := longestStandstill(w, w.Connect(2)); longest >= 5*time.Second || len(w.Faults) > 0 {
 			t.Errorf("seed %d: a stream waited %v for a byte; faults: %v", seed+1, longest, w.Faults)
 		}
 	}
+}
+
+func TestEveryStreamMovesOnALoneCarrierBehindALossyProxy(t *testing.T) {
+	testkit.KnownIssue(t, testkit.MissedGoal, "on a lone carrier behind a proxy that sends by CUBIC, at 10% loss, streams can stand for over 5 s")
+	var longest time.Duration
+	for seed := range uint64(8) {
+		w := testkit.Must(model.NewWithProxy("tcp-only,loss=10%,rtt=200ms,jitter=25ms,queue=1s,tcp-proxy=cubic", seed+1))
+		if longest = max(longest, longestStandstill(w, w.Connect(1))); len(w.Faults) > 0 {
+			t.Fatalf("seed %d: %v", seed+1, w.Faults)
+		}
+	}
+	testkit.Ceiling(t, "the longest wait for a byte in ms", float64(longest.Milliseconds()), 5000, 15_000)
+}
+
+// longestStandstill makes five fetches a second beside a call and a download, and returns the longest that one waited for a byte.
+func longestStandstill(w *model.World, p *model.Pair) (longest time.Duration) {
+	const d, patience = 40 * time.Second, 30 * time.Second
+	p.Transfer(false)
+	w.Run(3 * time.Second)
+	p.Call(d)
+	w.Every(200*time.Millisecond, d, func() {
+		c, done := p.Open(), false
+		began, movedAt, read := w.Now, w.Now, uint64(0)
+		c.Fetch(func() { done = true })
+		var watch func()
+		watch = func() {
+			if c.App.Read > read {
+				read, movedAt = c.App.Read, w.Now
+			}
+			longest = max(longest, w.Now-movedAt)
+			switch {
+			case done:
+			case w.Now > began+patience:
+				c.App.OnRead = nil
+				c.App.Abort()
+			default:
+				w.After(50*time.Millisecond, watch)
+			}
+		}
+		watch()
+	})
+	w.Run(d)
+	return longest
 }
 
 func TestFetchesGoRoundACarrierThatFreezesBehindAProxy(t *testing.T) {
