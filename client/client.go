@@ -65,7 +65,7 @@ type Config struct {
 	// for port 9 only ask the system for a route, and send nothing. It must not
 	// call the Client.
 	Control func(network, address string, c syscall.RawConn) error
-	// DialResolver, if set, opens the connection for the Client's only look-up, that of
+	// DialResolver, if set, opens the connection for the Client's own look-ups, such as that of
 	// an IPv6-only network's NAT64 prefix, in place of a dial to the system's name server.
 	// A VPN needs it if that server's own queries would enter the tunnel.
 	DialResolver func(ctx context.Context, network, address string) (net.Conn, error)
@@ -79,6 +79,9 @@ type Config struct {
 	// PlainTCP keeps relays from hiding loss from this machine's TCP. A censor that follows sequence numbers can see
 	// them do that. With it, uploads, calls and requests are far slower on a lossy link with no UDP; see journal/skipping-holes.md.
 	PlainTCP bool
+	// NoDNSAdvice keeps the Client from asking by DNS which relays work, when it reaches none and the operator has named
+	// a zone for that. The provider sees that zone's name. Without the query, a mass block takes far longer to get past.
+	NoDNSAdvice bool
 	// Uplinks says how to use a machine that is on several networks at once.
 	Uplinks Uplinks
 	// VPNs names the PPP interfaces that are VPNs, such as L2TP's, which Linux does not tell
@@ -163,7 +166,7 @@ func NewContext(ctx context.Context, config Config) (*Client, error) {
 	if pasted, _ := fleet.ParsePasted(config.Invite); pasted.Address != nil { // it has been read before
 		c.invites[pasted.String()] = true
 	}
-	start := pilot.Config{SaveData: config.SaveData, Standby: config.Uplinks != UplinksPreferred, Both: config.Uplinks == UplinksBoth, Invite: invite, Pool: c.pool, Client: release()}
+	start := pilot.Config{SaveData: config.SaveData, NoDNSAdvice: config.NoDNSAdvice, Standby: config.Uplinks != UplinksPreferred, Both: config.Uplinks == UplinksBoth, Invite: invite, Pool: c.pool, Client: release()}
 	rand.Read(start.Seed[:])
 	if config.StateDir != "" {
 		if err := c.openStore(&start); err != nil {

@@ -56,6 +56,8 @@ func (c *Client) startDialLocked(out pilot.Output) {
 		switch out.Kind {
 		case pilot.FindPrefix:
 			l.findPrefix(ctx, &uplinks)
+		case pilot.AskAdvice:
+			l.askAdvice(ctx, &uplinks, out.Question)
 		case pilot.Mirror:
 			l.fetchMirror(ctx, &uplinks, out)
 		default:

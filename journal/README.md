@@ -71,6 +71,7 @@ An entry is *current* if no later one overturns its decision or finding. Otherwi
 | [Hiding relays from scans](hiding-from-scans.md) | What a visitor with no server name is shown | Current |
 | [The first packets](the-first-packets.md) | How a carrier begins as a page load does, and uploads by GET | Current |
 | [What arriving costs](what-arriving-costs.md) | Openings that hid the first advice, dials after a loss of UDP, and the floor of the first seconds | Current |
+| [Advice by DNS](advice-by-dns.md) | One sealed query in an outage, and why the fleet's verdicts come too late for it | Current |
 | [The tail of the search for a name](the-tail-of-the-search.md) | Why the last clients find a name late | Current |
 | [Tips and liars](tips-and-liars.md) | Keeping a few accounts from hiding a name that works | Current |
 | [Two uplinks](two-uplinks.md) | Leaving one, returning to it, and keeping a carrier ready on the other | Current |

@@ -33,6 +33,7 @@ const (
 	StandbyChanged EventName = "standby_changed" // Exit now holds the copy
 	StandbyLost    EventName = "standby_lost"    // no exit holds a copy
 	RelaysUpdated  EventName = "relays_updated"  // the exit sent a newer list of relays
+	AdviceReceived EventName = "advice_received" // an exit has answered a query by DNS
 	FreezeDetected EventName = "freeze_detected" // every connection freezes
 	FreezeEnded    EventName = "freeze_ended"    // one did not
 	StateError     EventName = "state_error"     // the state folder could not be read or written
@@ -47,7 +48,7 @@ type Event struct {
 
 	Carrier uint32 `json:"carrier,omitempty"` // counts this client's dials from 1
 	Relay   string `json:"relay,omitempty"`   // the relay's address and port
-	Kind    string `json:"kind,omitempty"`    // "quic" or "tls"; for a dial to no relay, "mirror" or "dns"
+	Kind    string `json:"kind,omitempty"`    // "quic" or "tls"; for a dial to no relay, "mirror", "dns" or "advice"
 	Exit    uint16 `json:"exit,omitempty"`    // the exit's node id
 	Epoch   uint64 `json:"epoch,omitempty"`   // rises with each takeover
 	Reason  string `json:"reason,omitempty"`

@@ -26,7 +26,7 @@ var operatorCommands = map[string]func() *cobra.Command{
 	"node drain": nodeDrainCommand, "node retire": nodeRetireCommand, "node users": nodeUsersCommand,
 	"user add": userAddCommand, "user bulk": userBulkCommand, "user set": userSetCommand, "user revoke": userRevokeCommand,
 	"user list": userListCommand, "user invite": userInviteCommand, "user reinvite": userReinviteCommand, "user usage": userUsageCommand, "user reset": userResetCommand,
-	"fleet sync": fleetSyncCommand, "fleet status": fleetStatusCommand, "fleet monitor": fleetMonitorCommand, "fleet domestic": fleetDomesticCommand,
+	"fleet sync": fleetSyncCommand, "fleet status": fleetStatusCommand, "fleet monitor": fleetMonitorCommand, "fleet domestic": fleetDomesticCommand, "fleet dns-zone": fleetDNSZoneCommand,
 	"mirror add": mirrorAddCommand, "mirror remove": mirrorRemoveCommand, "fleet deny": fleetDenyCommand, "admin add": adminAddCommand,
 	"user replace-link": userReplaceLinkCommand, "key add": keyAddCommand, "key revoke": keyRevokeCommand, "key list": keyListCommand,
 }

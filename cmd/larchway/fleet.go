@@ -12,7 +12,7 @@ import (
 )
 
 func init() {
-	root.AddCommand(newGroup("fleet", "Look at a running network, and bring it up to date", fleetStatusCommand(), fleetSyncCommand(), fleetNamesCommand(), fleetDenyCommand(), fleetDomesticCommand(), fleetMonitorCommand()))
+	root.AddCommand(newGroup("fleet", "Look at a running network, and bring it up to date", fleetStatusCommand(), fleetSyncCommand(), fleetNamesCommand(), fleetDenyCommand(), fleetDomesticCommand(), fleetDNSZoneCommand(), fleetMonitorCommand()))
 }
 
 func fleetStatusCommand() *cobra.Command {

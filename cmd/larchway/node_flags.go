@@ -24,7 +24,7 @@ func addNodeFlags(f *pflag.FlagSet) {
 	f.String("addr", "", "public `ip:port`; a relay uses it for TCP and UDP, and an exit also uses the TCP port two above it")
 	f.StringSlice("machine", nil, "an `ip` of its own machine, if it sends from another than --addr, as behind a CDN or with IPv4 and IPv6; deploy.sh logs in to the first")
 	f.String("zone", "", "exit: where it runs; a session's standby goes in another zone if it can")
-	f.String("pool", "", "relay: only accounts in this pool learn of it; in the pool hop:NAME it is a gate of that hop")
+	f.String("pool", "", "relay: only accounts in this pool learn of it; in the pool hop:NAME it is a gate of that hop, and in dns:zone a name server")
 	f.String("behind-hop", "", "relay: users reach it only through the hop with this `name`, at --hop-addr")
 	f.StringSlice("hop-addr", nil, "relay: a public `ip:port` of its hop; may be repeated, and two are faster than one")
 	f.Bool("hop-udp", false, "relay: offer quic through its hop too, which needs \"hop --udp\"; it is slower unless TCP to the hop is poor")

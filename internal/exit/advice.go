@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/advice"
+	"larchway.example/larchway/internal/advice/dnsadvice"
 	"larchway.example/larchway/internal/base/ctxtime"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/fleet"
@@ -48,7 +49,9 @@ type advisor struct {
 	poll  advice.Poll
 	// complaints holds when each allowance will be whole again (the generic cell rate algorithm).
 	complaints [complaintSlots]atomic.Int64
-	ignored    atomic.Uint64 // complaints beyond an allowance
+	ignored    atomic.Uint64                  // complaints beyond an allowance
+	dnsKeys    atomic.Pointer[dnsadvice.Keys] // nil until they are needed
+	survey     survey
 }
 
 func (a *advisor) mayComplain(now session.Time, account fleet.AccountID) bool {

@@ -52,6 +52,8 @@ type Fleet interface {
 	Relays(fleet.Account) fleet.Ranking
 	RetiredExits(have []byte) []byte
 	ServerNames() fleet.NameList
+	DNSZone() (signed []byte)
+	Pools() []string
 }
 
 // Mesh is the links to the other exits, as a [mesh.Mesh] keeps them.

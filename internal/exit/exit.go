@@ -220,6 +220,7 @@ func (x *Exit) listen() (err error) {
 	x.env.Fleet = settledFleet{x.fleet, x}
 	x.fleet.Usage().OnNews(x.checkSpent)
 	x.fleet.ServeSessions(x.passCells)
+	x.fleet.ServeQuestions(x.answerQuestion)
 	if err := errors.Join(x.checkAddress(), x.loadMachines()); err != nil {
 		return err
 	}

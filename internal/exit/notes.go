@@ -46,6 +46,7 @@ type notesSent struct {
 	retiredAnswered bool
 
 	cells cellPost
+	pass  []byte // for advice by DNS
 }
 
 func (s *live) onNote(now session.Time, kind session.NoteKind, body []byte) {
@@ -75,6 +76,7 @@ func (s *live) onNote(now session.Time, kind session.NoteKind, body []byte) {
 			s.told.relays, s.told.wantsRelays = digest, true
 			s.noteRelays(now)
 			s.noteRetired(now)
+			s.notePass(now)
 		}
 	case join.NoteHaveOthers:
 		if s.told.others = body; s.mayRead(now) {

@@ -85,6 +85,7 @@ func (s *live) followFleet(now session.Time) {
 	s.noteRelays(now)
 	s.noteAdvice(now)
 	s.noteRetired(now)
+	s.notePass(now)
 }
 
 // keepHouse starts the periodic work.

@@ -98,6 +98,9 @@ func (a Account) Validate() error {
 	if a.Devices > MaxDevices {
 		return fmt.Errorf("%d devices: the highest limit is %d", a.Devices, MaxDevices)
 	}
+	if a.Pool == NameServerPool {
+		return fmt.Errorf("the pool %s is for name servers, whose addresses are public, and not for accounts", NameServerPool)
+	}
 	return checkPool(a.Pool)
 }
 

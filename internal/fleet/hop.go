@@ -43,6 +43,9 @@ func checkPool(pool string) error {
 	if hop, isGates := strings.CutPrefix(pool, gatePoolPrefix); isGates {
 		return CheckHopName(hop)
 	}
+	if pool == NameServerPool {
+		return nil
+	}
 	return checkLabel("pool", pool)
 }
 

@@ -42,6 +42,7 @@ const (
 	NoteBallot     = 30 // client to exit: a newer Hello.Ballot
 	NoteCellList   = 40 // exit to client: the accounts service's sealed list of addresses; if empty, only that there is a service
 	NoteCellReport = 41 // client to exit: a sealed report for that service
+	NoteDNSPass    = 42 // exit to client: what it needs to ask for advice by DNS
 )
 
 // maxNote is the session core's limit on a note's body.

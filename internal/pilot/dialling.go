@@ -31,6 +31,7 @@ func (p *Pilot) planDial(now Time) {
 	lead, was := p.sessions.Lead(), p.next
 	n := &p.needs
 	n.Mirror, n.Losing = p.dir.HasMirror(), lead.Core.Stats().Loss > copiesFrom
+	n.Queries.Allowed = p.mayAskByDNS()
 	n.Wait, n.OtherRelays, n.NoSession = p.sessions.ExitSilent(now), p.sessions.OtherRelays(), !lead.Started() || lead.Stalled()
 	n.Wait = n.Wait || p.speed.comparing != 0 && !n.Compare
 	n.Deadline, n.Reprieve = p.sessions.LastCall(now)
@@ -57,6 +58,9 @@ func (p *Pilot) planDial(now Time) {
 	if plan.Victim != nil {
 		p.pool.Close(now, plan.Victim, "replaced")
 	}
+	if plan.LinkIsUp {
+		p.dropParked(now)
+	}
 	plan.Dial.Uplink = p.uplinkOf(plan.Dial.Route)
 	c := p.pool.Add(now, plan.Dial)
 	if c == nil {
@@ -66,15 +70,21 @@ func (p *Pilot) planDial(now Time) {
 	l.record(now)
 	p.links, p.starting, p.dirty = append(p.links, l), true, true
 	p.reviewAdvice(now)
-	p.history.Dialled(now, &plan, p.pool.Congested, p.rng.Uint64())
+	if plan.Errand == dialer.AskAdvice {
+		n.Queries.Ask(now, p.pool, p.history)
+	} else {
+		p.history.Dialled(now, &plan, p.pool.Congested, p.rng.Uint64())
+	}
 	p.speed.dialled(l)
 
-	out := Output{Kind: [...]OutputKind{Dial, dialer.FetchRelays: Mirror, dialer.FindPrefix: FindPrefix}[plan.Errand], Carrier: c.ID}
+	out := Output{Kind: [...]OutputKind{Dial, dialer.FetchRelays: Mirror, dialer.FindPrefix: FindPrefix, dialer.AskAdvice: AskAdvice}[plan.Errand], Carrier: c.ID}
 	switch plan.Errand {
 	case dialer.NoErrand:
 		out.Target, out.Route, out.Lean, out.Patient = new(dialer.WayOf(&c.Dial).Target(&c.Relay)), c.Route, c.Lean, c.Patient
 		out.Longer, out.Lossy = c.Longer, lead.Core.Stats().Loss > copiesFrom && !p.pool.Congested
 		out.Lossless = p.pool.Lossless() && p.pool.Any(func(o *pool.Carrier) bool { return o.Alive() && o.Trusted() })
+	case dialer.AskAdvice:
+		out.Question = p.question()
 	case dialer.FetchRelays:
 		m, path := p.dir.NextMirror()
 		out.Target, out.URL, out.Route.Device = &carrier.Target{Addr: m.Addr, Kind: carrier.TLS, Pin: m.Pin}, m.URL+path, c.Route.Device

@@ -366,7 +366,7 @@ func (p *Pilot) logLink(l *link, name report.EventName, reason string) {
 	e := report.Event{Name: name, Carrier: uint32(l.ID), Relay: l.Relay.Addr.String(), Kind: l.Kind.String(), Reason: reason}
 	e.ServerName, e.Hello, e.Uplink = l.Disguise.Name, l.unusualHello(), l.Route.Device
 	if l.errand != dialer.NoErrand {
-		e.Relay, e.Kind = "", [...]string{dialer.FetchRelays: "mirror", dialer.FindPrefix: "dns"}[l.errand]
+		e.Relay, e.Kind = "", [...]string{dialer.FetchRelays: "mirror", dialer.FindPrefix: "dns", dialer.AskAdvice: "advice"}[l.errand]
 	}
 	p.log(e)
 }

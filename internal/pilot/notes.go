@@ -35,6 +35,10 @@ func (p *Pilot) handleNote(now Time, core *session.Session, kind session.NoteKin
 		}
 	case join.NoteAdvice:
 		p.learnAdvice(now, body)
+	case join.NoteDNSPass:
+		if p.dir.LearnPass(body) {
+			p.outputs.Push(Output{Kind: SaveMemory})
+		}
 	case join.NoteCellList:
 		p.handleCellList(body)
 	default:

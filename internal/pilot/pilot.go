@@ -25,6 +25,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/advice/dnsadvice"
 	"larchway.example/larchway/internal/base/ring"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/dial"
@@ -60,6 +61,8 @@ type Config struct {
 	Seed [32]byte
 	// SaveData has the client leave a trickle of traffic to one carrier, and not watch the others.
 	SaveData bool
+	// NoDNSAdvice keeps the client from asking for advice by DNS.
+	NoDNSAdvice bool
 	// Standby keeps a carrier ready on a second uplink. With Both as well, long transfers use it too.
 	Standby, Both bool
 }
@@ -85,6 +88,8 @@ const (
 	Mirror
 	// FindPrefix: as for Dial, but look up the NAT64 prefix. Report to HandleErrand.
 	FindPrefix
+	// AskAdvice: as for Dial, but send the resolver QueryCopies of Question at once, and nothing later. Report to HandleAdvice.
+	AskAdvice
 )
 
 // An Output is a request from the Pilot to its driver.
@@ -94,6 +99,7 @@ type Output struct {
 	Target   *carrier.Target
 	Route    dial.Route
 	URL      string
+	Question *dnsadvice.Question
 	Lean     bool          // Dial: keep the handshake small
 	Patient  bool          // Dial: repeat only once a second, until it is answered
 	Longer   time.Duration // Dial: and wait so much more at first
@@ -127,6 +133,7 @@ type Pilot struct {
 	skippers map[CarrierID]*skipper
 	// badCertificate says that the latest dial to end did so for its relay's certificate.
 	badCertificate bool
+	noDNSAdvice    bool
 
 	activity activity
 	roundAt  Time // when an idle session last asked its exit
@@ -150,7 +157,7 @@ func New(now Time, c Config) *Pilot {
 	p := &Pilot{
 		rng: rand.New(rand.NewChaCha8(c.Seed)), dir: contacts.New(c.Invite, c.Memory.Saved),
 		trial: trial{proven: c.Invite}, activity: activity{since: now, saveData: c.SaveData}, dirty: true, wake: session.Never,
-		uplinks: uplinks{standby: c.Standby, both: c.Both},
+		uplinks: uplinks{standby: c.Standby, both: c.Both}, noDNSAdvice: c.NoDNSAdvice,
 	}
 	p.pool = pool.New(now, dial.NewBudget(now, c.Gate, func() { p.outputs.Push(Output{Kind: SaveGate}) }), owner{p}, p.rng)
 	p.history = dialer.NewHistory(c.Memory.Record.Shifted(now), p.rng.Uint64())

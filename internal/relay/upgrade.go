@@ -68,6 +68,7 @@ func (m upgradable) Yield(to *upgrade.Link) {
 	close(m.yielded)
 	m.yieldedTally = r.forwarder.evidence.snapshot()
 	to.SendJSON(kindState, handoverState{r.watcher.Yield(), m.snapshot()})
+	r.zone.Close() // the successor opens the port for itself
 	to.SendJSON(kindTrunks, r.forwarder.trunks.Yield())
 	go r.monitor.Close()
 	to.SendJSON(kindCells, r.cells.yield())

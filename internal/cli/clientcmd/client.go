@@ -86,6 +86,7 @@ func (f *clientFlags) addSessionFlags(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	f.ruleFlags.add(flags)
 	flags.BoolVar(&f.Domestic, "domestic", false, "reach the operator's list of domestic sites outside the tunnel, so that they see your address and your provider sees them")
+	flags.BoolVar(&f.NoDNSAdvice, "no-dns-advice", false, "never ask by DNS which relays work, which shows your provider the operator's zone; a mass block then takes longer to get past")
 	flags.TextVar(&f.Uplinks, "uplinks", f.Uplinks, "on a machine with several networks, the `MODE`: \"preferred\" uses another only while the first fails, \"standby\" keeps a carrier ready on it, and \"both\" adds their rates")
 	flags.StringSliceVar(&f.VPNs, "vpn", nil, "take this PPP `INTERFACE` for a VPN, and use no other uplink while the machine prefers it (repeatable; * is a wildcard)")
 }

@@ -32,7 +32,7 @@ func (a *Authority) checkNode(n *Node) error {
 	if n.State == fleet.Retired {
 		return nil // wherever a seized relay has moved, it can be retired
 	}
-	if err := cmp.Or(n.checkAddressAsName(), n.checkHopRole(), a.checkApartFromMirrors(n), a.checkSpares(n)); err != nil {
+	if err := cmp.Or(n.checkAddressAsName(), n.checkHopRole(), n.checkNameServerRole(), a.checkApartFromMirrors(n), a.checkSpares(n)); err != nil {
 		return err
 	}
 	first, last := n.ports()
@@ -43,7 +43,7 @@ func (a *Authority) checkNode(n *Node) error {
 		if other.Name == n.Name {
 			return fmt.Errorf("there is already a node named %q; \"larchway node set\" writes its file again", n.Name)
 		}
-		if err := checkHopNeighbours(n, other); err != nil {
+		if err := cmp.Or(checkHopNeighbours(n, other), checkNameServerApart(n, other)); err != nil {
 			return err
 		}
 		// One CDN address can front many relays, told apart by their names.

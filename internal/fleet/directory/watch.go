@@ -52,6 +52,8 @@ type WatchConfig struct {
 	OnRecord func(own, settings *fleet.Record)
 	// OnServerNames, if not nil, gets the operator's list of server names whenever an exit has another.
 	OnServerNames func([]string)
+	// OnDNSZone, if not nil, gets the zone for which the relay is to answer, every few seconds. Its name is empty if there is none.
+	OnDNSZone func(*Watcher, fleet.DNSZone)
 	// Cells may be nil.
 	Cells CellHost
 }
@@ -76,10 +78,12 @@ type Watcher struct {
 	heard     chan struct{}
 	noteHeard func()
 	delivered chan struct{}
+	questions chan question
 
 	mu          sync.Mutex // held for each callback, and guards what follows
 	lines       [lines]line
 	namesDigest uint32 // of the last list of server names
+	zoneSerial  uint64 // of the latest DNS zone
 }
 
 // A line is a relay's series of calls to one exit.
@@ -106,7 +110,7 @@ func Watch(config WatchConfig) (*Watcher, error) {
 		return nil, err
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	w := &Watcher{config: config, ledger: l, stop: stop, heard: make(chan struct{})}
+	w := &Watcher{config: config, ledger: l, stop: stop, heard: make(chan struct{}), questions: make(chan question)}
 	w.parcelStore, w.delivered = parcelStore, make(chan struct{})
 	w.noteHeard = sync.OnceFunc(func() { close(w.heard) })
 	config.OnExits(l.Exits())
@@ -268,6 +272,8 @@ func (w *Watcher) stayWith(ctx context.Context, i int, exit fleet.Exit) (answere
 	client := NewClient(node.Identity, node.BindAddr().Addr(), exit)
 	defer client.Close()
 	in := announcement{Records: w.known()}
+	turnOver := make(chan struct{})
+	defer close(turnOver)
 	for n := range callsPerExit {
 		out, err := w.announce(ctx, client, &in)
 		held := w.holdBack(&out)
@@ -276,6 +282,9 @@ func (w *Watcher) stayWith(ctx context.Context, i int, exit fleet.Exit) (answere
 		}
 		if answered = true; held == nil {
 			w.noteHeard()
+		}
+		if n == 0 && out.CaughtUp {
+			w.running.Go(func() { w.passQuestions(ctx, client, turnOver) })
 		}
 		w.makeBridges(ctx, exit, out.Bridges)
 		if n > 0 && !out.CaughtUp { // it may have restarted with an empty disk, and needs all that the first call brings
@@ -367,6 +376,7 @@ func (w *Watcher) take(i int, out announceReply, err error) error {
 		w.parcelStore.keepTally(out.Tally)
 		w.lines[i].unseen = out.Unseen
 		w.takeServerNamesLocked(out.ServerNames)
+		w.takeDNSZoneLocked(&out)
 	}
 	if len(out.Cells) > 0 && w.config.Cells != nil {
 		w.config.Cells.Order(out.Cells)

@@ -144,7 +144,7 @@ func (l *Ledger) apply(e *entry.Entry, news *News) bool {
 	if e.Table == entry.ServerNames {
 		l.names = listNames(t)
 	}
-	if e.Table == entry.Domestic { // it bars nobody, but the exit must take it up
+	if e.Table == entry.Domestic || e.Table == entry.DNSZone { // these bar nobody, but the exit must take them up
 		news.General = true
 	}
 	if l.sum = l.sum.Plus(e.ID); h.Compare(l.head) > 0 {

@@ -36,14 +36,15 @@ type Config struct {
 	// Standing says that Invite is from a file or variable, which a restart reads again by itself.
 	Standing bool
 
-	StateDir   string
-	EventsFile string // empty for none
-	LocalAddr  netip.Addr
-	SaveData   bool
-	PlainTCP   bool
-	Uplinks    client.Uplinks
-	VPNs       []string
-	Buffer     uint16 // client.Config.MemoryLimit, in MiB
+	StateDir    string
+	EventsFile  string // empty for none
+	LocalAddr   netip.Addr
+	SaveData    bool
+	PlainTCP    bool
+	NoDNSAdvice bool
+	Uplinks     client.Uplinks
+	VPNs        []string
+	Buffer      uint16 // client.Config.MemoryLimit, in MiB
 
 	Listen   string
 	Password front.Password
@@ -88,7 +89,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 
-	clientConfig := client.Config{Invite: invite, StateDir: config.StateDir, LocalAddr: config.LocalAddr, SaveData: config.SaveData, PlainTCP: config.PlainTCP, Uplinks: config.Uplinks, VPNs: config.VPNs, MemoryLimit: int64(config.Buffer) << 20}
+	clientConfig := client.Config{Invite: invite, StateDir: config.StateDir, LocalAddr: config.LocalAddr, SaveData: config.SaveData, PlainTCP: config.PlainTCP, NoDNSAdvice: config.NoDNSAdvice, Uplinks: config.Uplinks, VPNs: config.VPNs, MemoryLimit: int64(config.Buffer) << 20}
 	if line := (&uplink.Finder{VPNs: config.VPNs}).PPPLine(); line != "" {
 		config.Log.Printf("%s is taken for a line, so other uplinks may be used too; if it is a VPN that must not be bypassed, give --vpn %[1]s", line)
 	}

@@ -21,21 +21,21 @@ func TestTheSwitchesReachTheTunnelAndOutlastARestart(t *testing.T) {
 
 	testkit.Check(t, app.Change(t.Context(), status.AppChange{Link: newLink(t)}))
 	first := app.tunnel.current.Load()
-	if v := app.View(); v.Domestic || v.PlainTCP || app.tunnel.Describe(english) != "" {
+	if v := app.View(); v.Domestic || v.PlainTCP || v.NoDNSAdvice || app.tunnel.Describe(english) != "" {
 		t.Errorf("a switch is on at first: %+v", v)
 	}
 	testkit.Check(t, app.Change(t.Context(), status.AppChange{Domestic: new(true)}))
 	if app.tunnel.current.Load() != first || app.tunnel.Describe(english) != english.Text("domestic_fetching") {
 		t.Error("the running tunnel did not take up the list")
 	}
-	testkit.Check(t, app.Change(t.Context(), status.AppChange{PlainTCP: new(true)}))
+	testkit.Check(t, app.Change(t.Context(), status.AppChange{PlainTCP: new(true), NoDNSAdvice: new(true)}))
 	if now := app.tunnel.current.Load(); now == nil || now == first {
 		t.Error("plain TCP did not start a new client")
 	}
 
 	quit()
 	app, _ = start(t, dir, system)
-	if v := app.View(); !v.Domestic || !v.PlainTCP || !app.tunnel.plainTCP || app.tunnel.Describe(english) == "" {
+	if v := app.View(); !v.Domestic || !v.PlainTCP || !app.tunnel.plainTCP || !app.tunnel.noDNSAdvice || app.tunnel.Describe(english) == "" {
 		t.Errorf("after a restart the app is %+v", v)
 	}
 }

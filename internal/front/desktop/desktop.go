@@ -56,6 +56,7 @@ type settings struct {
 	SystemProxy bool   `json:"system_proxy"`
 	Domestic    bool   `json:"domestic,omitempty"`
 	PlainTCP    bool   `json:"plain_tcp,omitempty"`
+	NoDNSAdvice bool   `json:"no_dns_advice,omitempty"`
 	Language    string `json:"language,omitempty"` // empty for the system's
 	Port        int    `json:"port"`
 }
@@ -203,8 +204,11 @@ func (a *App) Change(ctx context.Context, c status.AppChange) error {
 	if c.PlainTCP != nil {
 		a.settings.PlainTCP = *c.PlainTCP
 	}
+	if c.NoDNSAdvice != nil {
+		a.settings.NoDNSAdvice = *c.NoDNSAdvice
+	}
 	a.tunnel.choose(a.settings)
-	if c.Link != nil || c.On != nil || c.SystemProxy != nil || c.PlainTCP != nil {
+	if c.Link != nil || c.On != nil || c.SystemProxy != nil || c.PlainTCP != nil || c.NoDNSAdvice != nil {
 		a.apply()
 		err = errors.Join(err, a.failure)
 	}
@@ -242,7 +246,7 @@ func (a *App) publish() {
 	v := &status.AppView{
 		HasLink: a.tunnel.hasLink(), On: a.tunnel.running(), SystemProxy: a.settings.SystemProxy, AtLogin: a.system.StartsAtLogin(),
 		Language: texts.Match(append([]string{a.settings.Language}, a.system.Languages()...)...).Tag, Proxy: a.Proxy,
-		Domestic: a.settings.Domestic, PlainTCP: a.settings.PlainTCP,
+		Domestic: a.settings.Domestic, PlainTCP: a.settings.PlainTCP, NoDNSAdvice: a.settings.NoDNSAdvice,
 	}
 	v.LinkRefused = a.tunnel.wentBack()
 	v.Displaced = v.On && v.SystemProxy && !a.systemProxy().held()

@@ -35,7 +35,7 @@ type tunnel struct {
 	dir     string
 	current atomic.Pointer[run]
 
-	domestic, plainTCP bool // the user's choices
+	domestic, plainTCP, noDNSAdvice bool // the user's choices
 }
 
 type run struct {
@@ -70,7 +70,7 @@ func (t *tunnel) start() error {
 	if err := home.Add(rules.Direct, homeNetworks); err != nil {
 		return err
 	}
-	keeper, err := core.StartClient(context.Background(), client.Config{Invite: link, StateDir: t.dir, PlainTCP: t.plainTCP, MemoryLimit: daemon.DefaultBuffer << 20})
+	keeper, err := core.StartClient(context.Background(), client.Config{Invite: link, StateDir: t.dir, PlainTCP: t.plainTCP, NoDNSAdvice: t.noDNSAdvice, MemoryLimit: daemon.DefaultBuffer << 20})
 	if err != nil {
 		return err
 	}
@@ -89,15 +89,15 @@ func (t *tunnel) stop() {
 	}
 }
 
-// choose follows the user's switches. A carrier keeps the habits that it began with, so a change of plain TCP leaves the tunnel stopped.
+// choose follows the user's switches. A client keeps the habits that it began with, so a change of those leaves the tunnel stopped.
 func (t *tunnel) choose(s settings) {
-	if s.PlainTCP != t.plainTCP {
+	if s.PlainTCP != t.plainTCP || s.NoDNSAdvice != t.noDNSAdvice {
 		t.stop()
 	}
 	if r := t.current.Load(); r != nil && s.Domestic != t.domestic {
 		r.sites.Turn(s.Domestic)
 	}
-	t.domestic, t.plainTCP = s.Domestic, s.PlainTCP
+	t.domestic, t.plainTCP, t.noDNSAdvice = s.Domestic, s.PlainTCP, s.NoDNSAdvice
 }
 
 // Describe and Text implement status.Domestic.

@@ -3,6 +3,7 @@
 package phone
 
 import (
+	"cmp"
 	"context"
 	"path/filepath"
 
@@ -17,8 +18,14 @@ const (
 
 // choices are the user's switches. Each is off at first.
 type choices struct {
-	Domestic bool `json:"domestic"`
-	PlainTCP bool `json:"plain_tcp"`
+	Domestic    bool `json:"domestic"`
+	PlainTCP    bool `json:"plain_tcp"`
+	NoDNSAdvice bool `json:"no_dns_advice"`
+}
+
+// with returns c as a request changes it.
+func (c choices) with(r Request) choices {
+	return choices{*cmp.Or(r.Domestic, &c.Domestic), *cmp.Or(r.PlainTCP, &c.PlainTCP), *cmp.Or(r.NoDNSAdvice, &c.NoDNSAdvice)}
 }
 
 // choose stores the switches, and puts them into effect. It changes nothing if they cannot be stored.
@@ -33,7 +40,7 @@ func (p *phone) choose(next choices) {
 		return
 	}
 	p.domestic.Turn(next.Domestic)
-	if next.PlainTCP != former.PlainTCP { // a carrier keeps the habits that it began with
+	if next.PlainTCP != former.PlainTCP || next.NoDNSAdvice != former.NoDNSAdvice { // a client keeps the habits that it began with
 		p.stopFetch()
 		p.stopClient()
 	}

@@ -17,9 +17,10 @@ type Request struct {
 	Link *string `json:"link,omitempty"`
 	// Exclude lists all the packages that are to stay outside the tunnel.
 	Exclude *[]string `json:"exclude,omitempty"`
-	// Domestic and PlainTCP set the user's switches.
-	Domestic *bool `json:"domestic,omitempty"`
-	PlainTCP *bool `json:"plain_tcp,omitempty"`
+	// Domestic, PlainTCP and NoDNSAdvice set the user's switches.
+	Domestic    *bool `json:"domestic,omitempty"`
+	PlainTCP    *bool `json:"plain_tcp,omitempty"`
+	NoDNSAdvice *bool `json:"no_dns_advice,omitempty"`
 	// ShowDomestic asks for the list of domestic sites, in the Screen's DomesticFile.
 	ShowDomestic bool `json:"show_domestic,omitempty"`
 }
@@ -46,9 +47,10 @@ type Screen struct {
 	Notice string            `json:"notice,omitempty"`
 	Labels map[string]string `json:"labels"`
 	RTL    bool              `json:"rtl"`
-	// Domestic and PlainTCP are the user's switches, and DomesticLine says what the first sends direct.
+	// Domestic, PlainTCP and NoDNSAdvice are the user's switches, and DomesticLine says what the first sends direct.
 	Domestic     bool   `json:"domestic"`
 	PlainTCP     bool   `json:"plain_tcp"`
+	NoDNSAdvice  bool   `json:"no_dns_advice"`
 	DomesticLine string `json:"domestic_line,omitempty"`
 	// DomesticFiles counts how often the core has written DomesticFile, which is text for the user.
 	DomesticFile  string `json:"domestic_file"`
@@ -85,5 +87,5 @@ var labels = []string{
 	"connect", "disconnect", "link_label", "link_paste", "link_save", "translated_by_model",
 	"android_replace", "android_apps", "android_always_on", "android_always_on_how",
 	"android_down", "android_down_detail", "android_no_vpn",
-	"domestic", "domestic_risk", "domestic_show", "plain_tcp", "plain_tcp_why",
+	"domestic", "domestic_risk", "domestic_show", "plain_tcp", "plain_tcp_why", "no_dns_advice", "no_dns_advice_why",
 }

@@ -139,10 +139,8 @@ func (p *phone) handle(ctx context.Context, r received) {
 		p.disconnect()
 	case r.Link != nil:
 		p.takeLink(ctx, *r.Link)
-	case r.Domestic != nil:
-		p.choose(choices{Domestic: *r.Domestic, PlainTCP: p.choices.PlainTCP})
-	case r.PlainTCP != nil:
-		p.choose(choices{Domestic: p.choices.Domestic, PlainTCP: *r.PlainTCP})
+	case r.Domestic != nil, r.PlainTCP != nil, r.NoDNSAdvice != nil:
+		p.choose(p.choices.with(r.Request))
 	case r.ShowDomestic:
 		p.showDomestic(ctx)
 	case r.Exclude != nil:
@@ -171,7 +169,7 @@ func (p *phone) carry(ctx context.Context) (err error) {
 		return nil // the fetch has the state folder, and its end leads here again
 	}
 	shared := core.New(core.Config{Rules: &p.rules, Services: openResolver, RollFile: filepath.Join(p.StateDir, rollFile), Log: p.Log})
-	config := client.Config{Invite: p.link, StateDir: p.StateDir, PlainTCP: p.choices.PlainTCP, OnEvent: p.news.After(p.OnEvent)}
+	config := client.Config{Invite: p.link, StateDir: p.StateDir, PlainTCP: p.choices.PlainTCP, NoDNSAdvice: p.choices.NoDNSAdvice, OnEvent: p.news.After(p.OnEvent)}
 	if err := shared.OpenDevice(ctx, p.system, &config); err != nil {
 		return err
 	}

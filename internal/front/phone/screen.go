@@ -25,7 +25,7 @@ func (p *phone) show() (report.State, error) {
 	for _, key := range labels {
 		screen.Labels[key] = language.Text(key)
 	}
-	screen.Domestic, screen.PlainTCP = p.choices.Domestic, p.choices.PlainTCP
+	screen.Domestic, screen.PlainTCP, screen.NoDNSAdvice = p.choices.Domestic, p.choices.PlainTCP, p.choices.NoDNSAdvice
 	screen.DomesticFile, screen.DomesticFiles = filepath.Join(p.StateDir, domesticFile), p.listings
 	if p.domestic != nil {
 		screen.DomesticLine = p.domestic.Describe(language)

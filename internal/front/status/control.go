@@ -33,6 +33,7 @@ type AppView struct {
 	AtLogin     bool   `json:"at_login"`
 	Domestic    bool   `json:"domestic"`
 	PlainTCP    bool   `json:"plain_tcp"`
+	NoDNSAdvice bool   `json:"no_dns_advice"`
 	Language    string `json:"language"`
 	Proxy       string `json:"proxy"` // the proxy port's address
 	// Displaced says that the system's proxy should be this app, and is not.
@@ -65,6 +66,7 @@ type AppChange struct {
 	AtLogin     *bool   `json:"at_login,omitempty"`
 	Domestic    *bool   `json:"domestic,omitempty"`
 	PlainTCP    *bool   `json:"plain_tcp,omitempty"`
+	NoDNSAdvice *bool   `json:"no_dns_advice,omitempty"`
 	Language    *string `json:"language,omitempty"`
 	Quit        bool    `json:"quit,omitempty"`
 }

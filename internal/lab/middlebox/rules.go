@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"larchway.example/larchway/internal/lab/middlebox/hello"
+	"larchway.example/larchway/internal/sys/dnsstub"
 )
 
 // Rules are what a provider's censor does to flows, faults aside.
@@ -143,7 +144,8 @@ func (r *Rules) treat(to *relay, rank float64) Treatment {
 
 // blocks reports whether nothing of f may pass.
 func (r *Rules) blocks(f *flow) bool {
-	return f.treatment().Blocked || f.key.Proto == UDP && r.BlockUDP || f.hello.Split && slices.Contains(r.DropSplitHellos, f.key.Proto)
+	blocksUDP := r.BlockUDP && f.key.Relay.Port() != dnsstub.Port // a provider that blocks UDP still resolves names
+	return f.treatment().Blocked || f.key.Proto == UDP && blocksUDP || f.hello.Split && slices.Contains(r.DropSplitHellos, f.key.Proto)
 }
 
 // allowsAs reports whether flows draw the same allowances under both.

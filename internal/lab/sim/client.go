@@ -201,6 +201,9 @@ func (r *clientRun) Dial(out pilot.Output) {
 	if out.Route.Device != "" {
 		source = out.Route.Source
 	}
+	if out.Kind == pilot.AskAdvice {
+		out.Target = resolver
+	}
 	r.port++
 	c := &wire{client: r, relay: r.w.relayAt(out.Target.Addr), id: out.Carrier, key: middlebox.FlowKey{
 		Proto: middlebox.UDP, Client: netip.AddrPortFrom(source, r.port), Relay: out.Target.Addr,
@@ -231,5 +234,9 @@ func (r *clientRun) begin(c *wire, out pilot.Output) {
 		r.after(time.Millisecond, func() { c.end(pilot.ErrNoRoute) })
 		return
 	}
-	c.dial(out)
+	if out.Kind == pilot.AskAdvice {
+		c.askAdvice(out.Question)
+	} else {
+		c.dial(out)
+	}
 }

@@ -26,6 +26,7 @@ type authority struct {
 	cards   []fleet.Exit
 	ranking fleet.Ranking // of all relays; see relaysOf
 	names   fleet.NameList
+	zone    []byte // signed, or nil
 	moves   int
 	// shuffled, unless zero, seeds an order of the relays for each account, as a real fleet has.
 	shuffled uint64

@@ -57,6 +57,9 @@ func (r *relay) accept(c *wire) bool {
 		r.w.carriers++
 		c.accepted = r.w.Now
 		c.route = trunk.Route{Relay: r.ID, Carrier: r.w.carriers}
+		if r.w.kindInIDs {
+			c.route.Carrier = uint32(c.tallyID())
+		}
 		r.carriers = append(r.carriers, c)
 		r.tallyAccepted(c)
 	}

@@ -56,15 +56,18 @@ var Rows = []Row{
 	{"blocked", "all relays in use are blocked, over a minute after the start", stallGoals, "lossy", browse(settled, 30*second, burnInUse(0))},
 	{"blocked-early", "the same, in the first minute", stallGoals, "lossy", browse(early, 30*second, burnInUse(0))},
 	{"blocked-8", "8 of 12 relays are blocked, those in use among them", []Figure{{Fetch, 90, 8}, {Stall, Mean, NoGoal}}, "lossy", browse(anyAge, minute, burnInUse(8))},
-	{"blocked-10", "10 of 12 are", []Figure{{Fetch, 90, NoGoal}, {Stall, Mean, NoGoal}}, "lossy", browse(anyAge, minute, burnInUse(10))},
+	{"blocked-10", "10 of 12 are", []Figure{{Fetch, 90, NoGoal}, {Stall, Mean, NoGoal}}, "lossy", mostBlocked},
+	{"blocked-10-dns", "the same, for a client that can ask for advice by DNS, and has 24 neighbours", []Figure{{Fetch, 90, 45}, {Stall, Mean, NoGoal}}, "lossy", inCrowd(withZone(mostBlocked))},
 	{"blocked-one", "the busiest relay is blocked", []Figure{{Stall, 99, NoGoal}, {Dials, Mean, NoGoal}}, "lossy", browse(anyAge, 30*second, inject("burn relay=busiest"))},
 	{"blocked-idle", "a request in an idle session, one of whose relays has just been blocked", []Figure{{Request, 99, 0.7}}, "lossy", idleRequest},
 	{"held-blocked", "two carriers are held and released, and later all relays in use are blocked", stallGoals, "lossy", heldThenBlocked},
-	{"udp-blocked", "UDP is blocked from now on", stalls, "lossy", browse(anyAge, 30*second, inject("set block-udp=true"))},
+	{"udp-blocked", "UDP is blocked from now on", stalls, "lossy", udpBlocked},
+	{"udp-blocked-dns", "the same, for a client that can ask for advice by DNS, and has 24 neighbours", []Figure{{Stall, 90, NoGoal}, {Stall, 50, 17}}, "lossy", inCrowd(withZone(udpBlocked))},
 	{"tcp-reset", "with UDP blocked, all flows are reset in the first minute", stalls, "tcp-only", browse(early, 30*second, inject("reset"))},
 	{"delay-spike", "the round trip is seconds long for a moment, as the session falls idle", []Figure{{Dials, Mean, 0}}, "lossy", delaySpike},
 
 	{"blackout", "the end of a blackout of 5 to 180 s", recoveries, "lossy", afterBlackout(func(*trial, time.Duration) {})},
+	{"blackout-dns", "the same, for a client that can ask for advice by DNS", recoveries, "lossy", withZone(afterBlackout(func(*trial, time.Duration) {}))},
 	{"blackout-nat", "the same, with a new address from a NAT during it", recoveries, "lossy", afterBlackout(func(t *trial, d time.Duration) { t.After(t.between(4*second, d), t.rebind) })},
 	{"blackout-nat-first", "the same, with the new address as it begins", recoveries, "lossy", afterBlackout(func(t *trial, _ time.Duration) { t.rebind() })},
 	{"blips", "the ends of four outages of up to 20 s, one soon after another", returns, "lossy", blips(anyAge, false)},
@@ -114,6 +117,11 @@ var Rows = []Row{
 	{"exit-pause-idle", "the same, with the primary paused", exitGoals(2.5)[:1], "lossy", idleExitFails(pauseExit)},
 	{"exit-unreachable", "no relay reaches the primary, which other exits still hear", recoveries, "lossy", exitFails(func(t *trial) { t.primaryExit().partFromRelays(t.relays, bothWays, patience) })},
 }
+
+var (
+	mostBlocked = browse(anyAge, minute, burnInUse(10))
+	udpBlocked  = browse(anyAge, 30*second, inject("set block-udp=true"))
+)
 
 func exitGoals(limit float64) []Figure {
 	return []Figure{{Recovery, 99, limit}, {CallGap, 99, limit}, {Failed, Mean, NoGoal}}

@@ -55,6 +55,10 @@ var Scenarios = []Scenario{
 	{"outage", "a blackout up to or past expiry, with exit faults in it", networks, 20 * second, everyday, 1, outage},
 	{"censor", "faults on carriers and relays, with healthy exits", networks, minute, everyday, 1, censor},
 	{"weather", "the same, with throttles, paused relays, and changes of loss, delay and rate", networks, minute, busyToo, 1, weather},
+	{"chaos-dns", "chaos, for clients that can ask for advice by DNS", networks, minute, everyday, 2, func(w *world, p plan) {
+		w.delegateZone()
+		chaos(w, p)
+	}},
 	{"hour", "an hour of hostile with healthy exits", []string{"hostile"}, time.Hour, hourLong, 1, func(*world, plan) {}},
 	{"hour-blackouts", "the same, with a blackout every few minutes", []string{"hostile"}, time.Hour, hourLong, 1, blackouts},
 }

@@ -83,6 +83,10 @@ type world struct {
 	meshLag  time.Duration
 	destRTT  time.Duration // the longest between an exit and a destination
 	carriers uint32        // relays number their carriers from it
+	// kindInIDs has those numbers tell exits a carrier's kind, as real ones do.
+	kindInIDs bool
+	// resolverDown has the provider's resolver answer no query.
+	resolverDown bool
 	// copied is the highest offset of each upload that has reached a standby.
 	copied map[uploadID]uint64
 

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"larchway.example/larchway/internal/advice"
+	"larchway.example/larchway/internal/advice/dnsadvice"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/join"
@@ -40,6 +41,8 @@ type Saved struct {
 	// Advice guides the first dial of the next run, whose Welcome replaces it.
 	Advice []byte `json:"advice,omitempty"`
 	Names  Names  `json:"names,omitzero"`
+	// Pass is for asking for advice by DNS.
+	Pass []byte `json:"dns_pass,omitempty"`
 	// Cells are the further addresses of an Account.
 	Account fleet.AccountID `json:"account,omitempty"`
 	Cells   fleet.CellList  `json:"cells,omitzero"`
@@ -69,6 +72,8 @@ type Directory struct {
 	ratings map[netip.AddrPort]advice.Rating // from advice
 	names   Names
 	leads   []advice.Lead
+	pass    dnsadvice.Pass
+	rawPass []byte // replaced whole
 	// retiredRelays may have been seized, so no link or list brings one back. It only grows.
 	retiredRelays []fleet.NodeID
 	// others are those of relays that the last list left out.
@@ -128,6 +133,7 @@ func (d *Directory) recall(saved Saved, standIns []fleet.Relay) {
 		d.add(card)
 	}
 	d.LearnAdvice(saved.Advice)
+	d.LearnPass(saved.Pass)
 	d.names = saved.Names
 }
 
@@ -147,7 +153,7 @@ func (d *Directory) keepFormer(runs []Saved) {
 func (d *Directory) Save() Saved {
 	return Saved{
 		Network: bytes.Clone(d.authority[:]), RetiredRelays: slices.Clone(d.retiredRelays), Former: d.former, Names: d.names,
-		Account: d.account, Cells: d.cells,
+		Account: d.account, Cells: d.cells, Pass: d.rawPass,
 		Invite: d.invite, Relays: d.relays, Exits: slices.Clone(d.exits), Retired: d.retired, Newest: d.newest, Advice: d.advice.Marshal(),
 	}
 }

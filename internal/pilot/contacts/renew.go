@@ -50,6 +50,9 @@ func (d *Directory) Renew(invite *fleet.Invite) error {
 	if relays = d.unretired(relays); len(relays) > 0 {
 		d.relays = relays[:min(len(relays), fleet.MaxRelays)]
 	}
+	if invite.Account.ID != d.account {
+		d.pass, d.rawPass = start.pass, start.rawPass
+	}
 	d.adopt(invite)
 	d.cells, d.lastCells, d.all = start.cells, start.lastCells, nil
 	d.former, d.newest = start.former, max(d.newest, start.newest)

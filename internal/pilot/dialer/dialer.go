@@ -96,6 +96,8 @@ type Needs struct {
 	// Mirror says that the account's relays can be fetched from elsewhere, and
 	// Prefix that the network's NAT64 prefix is only a guess.
 	Mirror, Prefix bool
+	// Queries are those for advice by DNS.
+	Queries Queries
 }
 
 // An Errand is a dial that goes to no relay.
@@ -106,6 +108,7 @@ const (
 	NoErrand Errand = iota
 	FetchRelays
 	FindPrefix
+	AskAdvice
 )
 
 // A Plan is the next dial.
@@ -123,6 +126,8 @@ type Plan struct {
 	Leisurely bool
 	// Alone says that no other flow may have sent in the second before it.
 	Alone bool
+	// LinkIsUp says that the fleet has answered a query, so that no old flow need go on probing for the link's return.
+	LinkIsUp bool
 
 	call   forecast // of the last call that it is part of, if any
 	cutOff bool     // it was made while the relays that answer led to no exit
@@ -199,7 +204,7 @@ func (s *Situation) want() (want, bool) {
 	case !s.Pool.Outage() && s.History.count < 2:
 		return s.start(), true
 	}
-	return s.rescue(), true
+	return s.advise(s.rescue()), true
 }
 
 // in returns what the mode allows. The dial is of that kind, unless it would freeze and another might not.

@@ -86,7 +86,7 @@ func (d *Driver) act(now pilot.Time) (acted bool) {
 		}
 		acted = true
 		switch out.Kind {
-		case pilot.Dial, pilot.Mirror, pilot.FindPrefix:
+		case pilot.Dial, pilot.Mirror, pilot.FindPrefix, pilot.AskAdvice:
 			d.host.Dial(out)
 		case pilot.Close:
 			d.host.Close(out.Carrier)

@@ -32,7 +32,7 @@ public final class MainActivity extends Activity implements Core.Listener, View.
         setContentView(R.layout.screen);
         link = (EditText) findViewById(R.id.link);
         viewer = new DomesticViewer(this);
-        int[] buttons = {R.id.toggle, R.id.domestic, R.id.domestic_show, R.id.paste, R.id.save, R.id.apps, R.id.plain_tcp, R.id.settings};
+        int[] buttons = {R.id.toggle, R.id.domestic, R.id.domestic_show, R.id.paste, R.id.save, R.id.apps, R.id.plain_tcp, R.id.no_dns_advice, R.id.settings};
         for (int button : buttons) {
             findViewById(button).setOnClickListener(this);
         }
@@ -97,6 +97,8 @@ public final class MainActivity extends Activity implements Core.Listener, View.
         show(R.id.apps, core.label("android_apps")).setEnabled(ready);
         showSwitch(R.id.plain_tcp, core.label("plain_tcp"), core.screen().optBoolean("plain_tcp"));
         show(R.id.plain_tcp_why, core.label("plain_tcp_why"));
+        showSwitch(R.id.no_dns_advice, core.label("no_dns_advice"), core.screen().optBoolean("no_dns_advice"));
+        show(R.id.no_dns_advice_why, core.label("no_dns_advice_why"));
         show(R.id.settings, core.label("android_always_on"));
         show(R.id.advice, core.label("android_always_on_how"));
         show(R.id.credit, core.label("translated_by_model"));
@@ -131,6 +133,8 @@ public final class MainActivity extends Activity implements Core.Listener, View.
             viewer.ask();
         } else if (id == R.id.plain_tcp) {
             core.request("plain_tcp", ((Switch) button).isChecked());
+        } else if (id == R.id.no_dns_advice) {
+            core.request("no_dns_advice", ((Switch) button).isChecked());
         } else if (id == R.id.paste) {
             paste();
         } else if (id == R.id.save) {

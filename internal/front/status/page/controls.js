@@ -4,7 +4,7 @@ import { showProxy } from "./advice.js";
 import { request } from "./request.js";
 import { byId, language, one, speak, text } from "./words.js";
 
-const SWITCHES = /** @type {const} */ (["system_proxy", "at_login", "plain_tcp", "domestic"]);
+const SWITCHES = /** @type {const} */ (["system_proxy", "at_login", "plain_tcp", "no_dns_advice", "domestic"]);
 
 const controls = one("controls", HTMLFieldSetElement);
 const relink = one("relink", HTMLDetailsElement);

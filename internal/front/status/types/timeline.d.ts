@@ -61,6 +61,7 @@ interface App {
   system_proxy: boolean;
   at_login: boolean;
   plain_tcp: boolean;
+  no_dns_advice: boolean;
   domestic: boolean;
   language: string;
   proxy: string;

@@ -37,6 +37,8 @@
             <Button android:id="@+id/apps" style="@style/Row" android:layout_marginTop="32dp" />
             <Switch android:id="@+id/plain_tcp" style="@style/Row.Switch" />
             <TextView android:id="@+id/plain_tcp_why" style="@style/Row.Text" android:textSize="14sp" />
+            <Switch android:id="@+id/no_dns_advice" style="@style/Row.Switch" />
+            <TextView android:id="@+id/no_dns_advice_why" style="@style/Row.Text" android:textSize="14sp" />
             <Button android:id="@+id/settings" style="@style/Row" />
             <TextView android:id="@+id/advice" style="@style/Row.Text" android:textSize="14sp" />
             <TextView android:id="@+id/credit" style="@style/Row.Text" android:textSize="12sp" />

@@ -1,0 +1,67 @@
+# Advice by DNS
+
+## The problem
+
+With 10 of 12 relays blocked at once, the scorecard's fetch p90 was 90 s. With UDP blocked, the median stall was 35 s. A dead link, blocked relays and blocked UDP all look alike to the client, and six dials a minute do not cover all three.
+A prototype gave the simulated client the fleet's knowledge for the price of one dial, and reached 37 s and 16 s. It assumed that the fleet knew at once.
+
+## Who asks whom
+
+| Question | Choice | Why not the other |
+|---|---|---|
+| Who answers? | A relay in the reserved pool `dns:zone`, which passes sealed questions to an exit | An exit would publish its own address. A new role would need its own file, unit, upgrade and status. |
+| How does it reach the exit? | In batches, by the directory call that it already makes | Trunk notices have no type, no replies and no back-pressure. |
+| How does the zone reach clients? | Signed in the log, and as a note of the session | In the invite it would change every link, and could not be withdrawn. So a newcomer cannot ask. |
+| How is a query unlinkable? | HPKE to a key that all exits share | The mirror's key is symmetric, so the query would have to name its account. One-time tickets are used up by blackouts. The price is a name of about 170 characters, where some censors pass 101. |
+| What limits answers? | An allowance for each source /24, and then TCP | My first plan was one for each account. A resolver could then replay one query until another was refused, and so link them. For the same reason an ended account gets an empty answer, and not a refusal. |
+
+## The fleet does not know in time
+
+I simulated 25 clients on one network with the real tallies, on `lossy`, and timed every client that lost all its carriers. Each row has 9 seeds, which is about 90 such clients for the block of 10 relays and 220 for that of UDP. Times are in seconds.
+
+| Design | 10 blocked: p50, p90, mean | UDP blocked: p50, p90, mean |
+|---|---|---|
+| No zone | 4.3, 95, 33 | 36, 69, 34 |
+| The advice alone, as the third dial | 27, 68, 30 | 10, 73, 32 |
+| The advice alone, as the second dial and again at 31 s, with two places kept for that | 33, 92, 41 | 8.5, 67, 28 |
+| The advice, and who was just heard, as the third dial | 6.2, 63, 16 | 10, 68, 24 |
+| The same, as the second dial | 4.9, 31, 11 | 8.6, 68, 21 |
+| **The same, made safe for blackouts** | **4.8, 35, 13** | **10, 70, 26** |
+| That, with the zone blocked | 64, 150, 54 | 64, 72, 58 |
+
+I had guessed that the existing advice would do. It does not. A relay believes a block only once its users on that network have been silent, and with a few users that takes 26 to 35 s. At 7 s it had flagged about one blocked relay in ten, and at 31 s about half.
+Good news is immediate, though. So the exit adds two bits for each relay, which say whether it has heard a session from the asker's network through that relay in the last 1.5 s, over UDP and over TCP. That is nearly all of the gain for blocked relays.
+Keeping places for a second query then gained nothing, and is gone.
+
+The last row is the price of a dial that is wasted. It is why a query with no answer is repeated only after 150 s. Repeating it after 28 s gave means of 75 and 73.
+
+## What it cost blackouts
+
+These have one client with a zone and no neighbours, and 80 seeds.
+
+| Design | `blackout-nat` p90 | `blips` p99 | `udp-blocked` p50 |
+|---|---|---|---|
+| No zone | 2.5 | 2.6 | 34 |
+| The query comes on top of the quick dials, and an answer closes the parked flows | 32 | 5.1 | 17 |
+| It is one of the quick dials, and parked flows stay | 2.8 | 2.5 | 42 |
+| **It is one of them until it is answered. A parked flow then has one turn, and is closed at the next dial** | **2.8** | **2.5** | **20** |
+| The same with no turn | not run | 2.7 | 33 |
+
+An extra flow took the parked flow's place. And a query that was answered just as a short blackout ended closed the very flows that were about to revive. The plain `blackout` row had shown neither.
+On `dead-uplink` the query took a dial that the other uplink needed, and the promise of a dial every 30 s broke in 2 or 3 runs of 80, against 1 with no zone. So a machine with several uplinks does not ask.
+
+## The result
+
+| Row | No zone | With a zone | Target |
+|---|---|---|---|
+| `blocked-10-dns`, fetch p90, 60 seeds | 90 | 25 (17 to 35) | 45 |
+| `udp-blocked-dns`, stall p50, 60 seeds | 35 | 17.3 (11 to 31) | 17, missed |
+| `blackout-dns`, recovery p50 and p90, 200 seeds | 1.22, 2.28 | 1.22, 1.84 | no slower |
+
+The first two rows have 24 neighbours, and their figures with no zone are those of the plain rows, with one client and 100 seeds. A client with no neighbours gains nothing on `blocked-10`: 99 s against 89, which is within the noise.
+The median for UDP lies between two groups. A settled client is back in about 10 s, and one in its first minute has no dial to ask with for 30 s.
+
+With no zone, the packet traces of 18 runs of `chaos`, `censor` and `outage` were the same as before. `chaos-dns` broke no promise in 100 seeds.
+On real processes the query passed through Debian's unbound, with mixed case, strict minimisation and 512 bytes, and once through BIND with strict minimisation. Both had the name server as a stub zone, so no real delegation was tried.
+
+The lab's `block-udp` now spares port 53. In rows with neighbours, a simulated carrier's id tells the exit its kind, as a real one does. In other rows its last bit is still arbitrary, which keeps their histories as they were.
