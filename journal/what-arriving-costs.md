@@ -55,12 +55,15 @@ These are percentages of all fetches, in 40 groups from seed 501. We had traced 
 | Those three | 4.30 | 2.64 | 1.16 |
 | **All four** | 3.97 | 2.24 | 0.83 |
 
-The ordinary population, in 150 groups that we had not seen, is `lab outages --seed 3001 --groups 150`. We did not run it with real packets.
+The ordinary population, in 150 groups that we had not seen, is `lab outages --seed 3001 --groups 150`.
 
 | Before; after | Over 2 s | Over 5 s | Failed | p99, s |
 |---|---|---|---|---|
 | After a loss of UDP | 0.31; 0.20 | 0.25; 0.13 | 0.125; 0.031 | |
 | Everyone | 1.90; 1.79 | 0.63; 0.51 | 0.171; 0.077 | 3.40; 3.11 |
+
+With real packets, `lab bench people --users 60 --seed 96301 --group-of 31 --for 150s` has the user who loses UDP at 30% loss. In one run each, it failed 44% of its fetches with 2cb55afb, and none with 31c54daf, which has other changes too.
+Its p99 was still 18 s. Both runs broke `P4.progress` while no quic carrier worked, in 30 and 45 cases, and we did not trace that.
 
 A young client with no advice gains nothing, since it has one SYN to send. That stays a known issue.
 
