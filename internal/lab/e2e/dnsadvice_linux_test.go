@@ -10,7 +10,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -104,19 +103,22 @@ func TestAClientThatReachesNoRelayAsksThroughARealResolver(t *testing.T) {
 		}
 	}
 
-	must(bed.Box.Fault("set block-udp=true"))
-	blocked := time.Now()
-	var users sync.WaitGroup
-	for _, c := range clients {
-		users.Go(func() {
-			err := c.User().Fetch(ctx)
-			t.Logf("the fetch of %s took %v", c.Name, time.Since(blocked))
-			if answered := len(must(c.Events(report.AdviceReceived))) > 0; err != nil || answered != (c != quiet) || asksByDNS(c) != answered {
-				t.Errorf("%s: %v\n%s", c.Name, err, must(c.EventLines()))
-			}
-		})
+	// No dial can get through before the query, whatever its kind.
+	for _, relay := range bed.Relays[:2] {
+		must(bed.Box.Fault("burn relay=" + relay.Addr.String()))
 	}
-	users.Wait()
+	for _, c := range clients[1:] {
+		must(c.AwaitEvent(ctx, report.AdviceReceived, 1))
+	}
+	must(quiet.AwaitEvent(ctx, report.DialFailed, 2))
+	must(bed.Box.Fault("clear"))
+	for _, c := range clients {
+		must(c.AwaitEvent(ctx, report.SessionResumed, 1))
+		testkit.Check(t, c.User().Fetch(ctx))
+	}
+	if asksByDNS(quiet) {
+		t.Errorf("a client that must not ask has these events:\n%s", must(quiet.EventLines()))
+	}
 	if flows := bed.Box.Stats().MostDials; flows > 6 {
 		t.Errorf("%d flows in a minute", flows)
 	}

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -12,8 +11,8 @@ import (
 )
 
 // queriesIn plays a story, and counts the client's queries by DNS.
-func queriesIn(t *testing.T, network string, seed uint64, play func(*trial)) (queries int, score Score) {
-	score = must(Row{network: network, play: func(r *trial) {
+func queriesIn(t *testing.T, network string, seed uint64, play func(*trial)) (queries int) {
+	score := must(Row{network: network, play: func(r *trial) {
 		r.onEvent = func(e report.Event) {
 			if e.Name == report.Dial && e.Kind == "advice" {
 				queries++
@@ -24,16 +23,28 @@ func queriesIn(t *testing.T, network string, seed uint64, play func(*trial)) (qu
 	for _, err := range score.Broken {
 		t.Errorf("seed %d: %v", seed, err)
 	}
-	return queries, score
+	return queries
 }
 
 func TestOneQueryFindsTheRelaysThatNeighboursStillReach(t *testing.T) {
 	t.Parallel()
 	asked := 0
 	for seed := range uint64(3) {
-		queries, score := queriesIn(t, "clean", seed+1, inCrowd(withZone(browse(settled, 10*second, burnInUse(10)))))
-		if stall := slices.Max(score.Samples[Stall]); queries > 1 || stall > 7 {
-			t.Errorf("seed %d: %d queries, and a stall of %.1f s", seed+1, queries, stall)
+		var askedAt, resumedAt time.Duration
+		queries := queriesIn(t, "clean", seed+1, inCrowd(withZone(browse(settled, 10*second, func(r *trial) {
+			count := r.onEvent
+			r.onEvent = func(e report.Event) {
+				if count(e); e.Kind == "advice" {
+					askedAt = r.Now
+				} else if e.Name == report.SessionResumed {
+					resumedAt = r.Now
+				}
+			}
+			burnInUse(10)(r)
+		}))))
+		// That is time for one dial.
+		if took := resumedAt - askedAt; queries > 1 || queries == 1 && (took < 0 || took > 2*second) {
+			t.Errorf("seed %d: %d queries, and the session resumed %v after the last", seed+1, queries, took)
 		}
 		asked += queries
 	}
@@ -64,7 +75,7 @@ func TestAClientAsksOnlyInAnOutageAndSeldom(t *testing.T) {
 			blackout(r)
 		}, 200 * second, 0},
 	} {
-		if got, _ := queriesIn(t, "clean", 1, withZone(browse(settled, c.lasts, c.fault))); got != c.want {
+		if got := queriesIn(t, "clean", 1, withZone(browse(settled, c.lasts, c.fault))); got != c.want {
 			t.Errorf("%s: %d queries, want %d", name, got, c.want)
 		}
 	}
