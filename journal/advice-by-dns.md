@@ -58,6 +58,8 @@ On `dead-uplink` the query took a dial that the other uplink needed, and the pro
 | `udp-blocked-dns`, stall p50, 60 seeds | 35 | 17.3 (11 to 31) | 17, missed |
 | `blackout-dns`, recovery p50 and p90, 200 seeds | 1.22, 2.28 | 1.22, 1.84 | no slower |
 
+On the build that was merged, which has other changes to dials, 60 seeds gave 25 s, 14.9 s (11 to 30), and 1.18 and 2.72 against 1.26 and 2.49. So the median for UDP is at its target, and not surely under it.
+
 The first two rows have 24 neighbours, and their figures with no zone are those of the plain rows, with one client and 100 seeds. A client with no neighbours gains nothing on `blocked-10`: 99 s against 89, which is within the noise.
 The median for UDP lies between two groups. A settled client is back in about 10 s, and one in its first minute has no dial to ask with for 30 s.
 
