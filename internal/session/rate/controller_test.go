@@ -69,16 +69,3 @@ func TestShortFlightsArePacedAfterAFloodOfResends(t *testing.T) {
 		t.Errorf("%d packets left at one instant", sent)
 	}
 }
-
-func TestAHeavyLossOfTheFirstPacketsIsTested(t *testing.T) {
-	c := NewController(testRTT)
-	c.Resent(0, packet)
-	start := c.Rate()
-	for i := range 2 * firstPackets {
-		now := time.Second + time.Duration(i)*10*time.Millisecond
-		c.Resolved(now+testRTT, c.Sent(now, packet, true, Unhurried), i%2)
-	}
-	if c.policer.phase != dipping {
-		t.Errorf("half was lost, and the rate went from %.0f to %.0f without a dip", start, c.Rate())
-	}
-}

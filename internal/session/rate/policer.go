@@ -181,7 +181,7 @@ func (c *Controller) Resolved(now time.Duration, s Stamp, streak int) {
 			p.unhurried++
 		}
 		if p.background.Weight <= firstPackets {
-			p.proven = min(p.background.Value, priorLoss) // they may have met a policer too
+			p.proven = p.background.Value
 		}
 	default:
 		c.test(now, s, streak)
