@@ -27,9 +27,22 @@ Pages now wait for a sibling for only 4 s. The table has two carriers at 30% los
 
 Lifting the limit in a new carrier's first 4 s too took page p95 from 5.3 to 2.2 s there, and fetch p99 from 601 to 811 ms. Fetches come first, so that stays.
 
+### With real packets
+
+Each cell is three batches of `lab bench tcp-only --seeds 18 --for 35s`, with old and new in turn on 32 cores. The new build still had the test of the first loss, which is described below. It was not measured again without that.
+
+| | Before | After | Target |
+|---|---|---|---|
+| Page p95, s | 4.2, 3.0, 19.9 | 3.3, 2.7, 3.1 | 2.4 |
+| The worst trial's | 26.2, 4.0, failed | 5.5, 15.1, 6.9 | |
+| Fetch p99, ms | 1,666, 1,354, 1,659 | **1,920, 4,933**, 1,622 | 600 |
+| Download, Mbit/s | 5.2, 5.8, 6.3 | 5.6, 6.0, 6.2 | 7.5 |
+
+In traced trials of the old build, most fetches of over a second came in a session's first seconds. The new build's worst trial had a fetch p99 of 7.3 s, and is not traced.
+
 ## Floods behind a policer
 
-Behind a policer of the whole link, 29% of fetches on 30 slow links took over 2 s with no UDP, against 4.6% with UDP and a floor of 0.7%. Two faults made the worst collapses.
+Behind a policer of the whole link, 29% of fetches on 30 slow links took over 2 s with no UDP, against 4.6% with UDP and a floor of 0.7%. The worst collapses showed two faults, of which the first is mended.
 
 - A short flight may pass the pacer's debt for a relay's resends. When that debt was all that the pacer remembers, it could pass any debt, and 200 KB left at one instant into a link of 130 KB/s.
 - A background loss is tested once it has risen by a tenth. If the first 30 packets had already met the policer and lost 55%, it never could.
@@ -37,11 +50,14 @@ Behind a policer of the whole link, 29% of fetches on 30 slow links took over 2 
 | 90 policed links, not used for tuning | Fetch p99, ms | Excess | Page p95, s |
 |---|---|---|---|
 | Before | 13,309 | 277 | 32.7 |
-| Only the pacing | 7,041 | 275 | 26.8 |
+| Only the pacing (kept) | 7,041 | 275 | 26.8 |
 | Only the test of the first loss | 13,309 | 265 | 32.7 |
 | Both | 7,041 | 266 | 26.8 |
 
 Only the far tail gains. The pacing lowers excess by 14% where each flow is policed, and raises it by 6% where the link is. Links with no policer did not change.
+
+The test of the first loss ("Test a heavy loss that a phone's first packets showed") was taken back. Its gain is within the noise, and with real packets at 30% loss the first ones often lose over 40% by chance.
+A dip then would slow a new session, and we suspect it of the worse fetches [below](#with-real-packets). That is not proved.
 
 **Most of the gap remains.** Told the policer's rate, two of four bad links had no slow fetch at all, so the search for the limit is what costs. A relay judges a first copy only if it was not repeated,
 so a flood that loses 70% is reported as 20 to 30%. The limit is then set too high, and resends with their repeats run at three to seven times the new bytes. A true count of what arrives is the next thing to try.
