@@ -244,7 +244,8 @@ func (c *Conn) CloseWrite() error {
 	if c.closed {
 		return net.ErrClosed
 	}
-	if c.openLocked(now); c.reset != nil {
+	c.openLocked(now)
+	if c.reset != nil {
 		return c.reset
 	}
 	c.stream.CloseWrite(now)

@@ -85,7 +85,8 @@ func (q *eventQueue) add(e Event) {
 	if q.closed {
 		return
 	}
-	if e.Time = time.Now(); len(q.pending) < maxEvents {
+	e.Time = time.Now()
+	if len(q.pending) < maxEvents {
 		q.pending = append(q.pending, e)
 	}
 	if !q.active {

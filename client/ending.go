@@ -66,7 +66,8 @@ func (l *latch) release() {
 
 func (l *latch) wait() <-chan struct{} {
 	if l.ch == nil {
-		if l.ch = make(chan struct{}); l.open {
+		l.ch = make(chan struct{})
+		if l.open {
 			close(l.ch)
 		}
 	}
@@ -167,7 +168,8 @@ func (c *Conn) Rewrite() (gave func(n uint64)) {
 	return func(n uint64) {
 		c.client.mu.Lock()
 		defer c.client.mu.Unlock()
-		if c.rewriting, c.given = false, &n; c.owed {
+		c.rewriting, c.given = false, &n
+		if c.owed {
 			c.logResetLocked()
 		}
 	}
@@ -218,10 +220,12 @@ func (c *Conn) Abandon(lost uint64) error {
 	}
 	if c.reset == nil && c.ended && (lost > 0 || c.rejected || c.stream.Readable() > 0) {
 		e := &session.ResetError{Stream: c.stream.ID(), Reason: session.ReasonAborted, UpDelivered: c.written, UpExact: true}
-		if e.UpConfirmed, _ = c.stream.Confirmed(); c.interrupted {
+		e.UpConfirmed, _ = c.stream.Confirmed()
+		if c.interrupted {
 			e.Reason = session.ReasonClosed
 		}
-		if c.reset = c.publicError(e); !c.interrupted {
+		c.reset = c.publicError(e)
+		if !c.interrupted {
 			c.logResetLocked()
 		}
 	}
@@ -263,7 +267,8 @@ func (c *Conn) resetLocked(e *session.ResetError) {
 	if e.Reason == session.ReasonBusy && c.user != 0 { // whoever runs a shared Client does not see its users' errors
 		c.client.connPlaces.refusedByExit = time.Now()
 	}
-	if c.reset = c.publicError(e); !c.interrupted {
+	c.reset = c.publicError(e)
+	if !c.interrupted {
 		c.logResetLocked()
 	}
 	c.endLocked()

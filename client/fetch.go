@@ -152,7 +152,8 @@ func (g *idleGate) open(dir string) (err error) {
 		g.gate = closedGates.restore(g.shelved, reader(&g.clock))
 		return nil
 	}
-	if g.folder, err = dial.OpenFolder(dir); err != nil {
+	g.folder, err = dial.OpenFolder(dir)
+	if err != nil {
 		return err
 	}
 	g.gate, _ = g.folder.LoadGate(reader(&g.clock)) // one that is lost is shut for a minute

@@ -99,7 +99,8 @@ func (pc *PacketConn) WriteTo(p []byte, addr net.Addr) (int, error) {
 		return 0, err
 	}
 	pc.unanswered++
-	if pc.sentBy = max(pc.sentBy, now+sendTime); to.Name != "" {
+	pc.sentBy = max(pc.sentBy, now+sendTime)
+	if to.Name != "" {
 		pc.sentBy = now + lookUpTime
 	}
 	return len(p), nil
@@ -167,7 +168,8 @@ func (pc *PacketConn) Close() error {
 // closeFlowLaterLocked closes the flow at the exit by then. An exit that holds
 // too many would evict an open one, so beyond maxLingering the oldest goes at once.
 func (c *Client) closeFlowLaterLocked(now pilot.Time, flow session.FlowID, by pilot.Time) {
-	if c.lingering = append(c.lingering, flow); len(c.lingering) > maxLingering {
+	c.lingering = append(c.lingering, flow)
+	if len(c.lingering) > maxLingering {
 		c.pilot.CloseFlow(now, c.lingering[0])
 		c.lingering = c.lingering[1:]
 	}

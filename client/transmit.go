@@ -66,7 +66,8 @@ func (c *Client) transmit(now pilot.Time) {
 		b.holders.Store(1)
 		b.decided = c.clock.LastRead().Round(0)
 		for b.n = 0; b.n < batchSize; b.n++ {
-			if b.outgoing[b.n], more = c.pilot.PollMessage(now, b.payloads[b.n][:]); !more {
+			b.outgoing[b.n], more = c.pilot.PollMessage(now, b.payloads[b.n][:])
+			if !more {
 				break
 			}
 		}

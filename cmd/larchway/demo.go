@@ -42,7 +42,8 @@ With --for, the exit status is 0 only if every byte checked out.
 		if config.For < 0 || config.For > 24*time.Hour {
 			return errors.New("--for must be between 0 and 24h")
 		}
-		if config.Listen, _ = netip.ParseAddrPort(listen); listen != "" && !config.Listen.Addr().IsLoopback() {
+		config.Listen, _ = netip.ParseAddrPort(listen)
+		if listen != "" && !config.Listen.Addr().IsLoopback() {
 			return fmt.Errorf("--listen: %q is not a loopback address and port", listen)
 		}
 		if err := parse(); err != nil {

@@ -158,7 +158,8 @@ func upToDateAfter(cmd *cobra.Command, ask errand, work folderWork) *cobra.Comma
 		out, held := cmd.OutOrStdout(), new(bytes.Buffer) // until the link is known to be good
 		cmd.SetOut(held)
 		issued, err := workAndDeliver(cmd, contact, work)
-		if cmd.SetOut(out); len(issued) > 0 {
+		cmd.SetOut(out)
+		if len(issued) > 0 {
 			err = errors.Join(err, yieldNames(cmd, contact, issued))
 		}
 		if errors.Is(err, errNamesTaken) {
@@ -269,10 +270,12 @@ func catchUp(cmd *cobra.Command) (c contact, err error) {
 			return c, err
 		}
 		c.ahead, behind = c.ahead || pulled.Ahead || signed, behind || pulled.Entries+news.Foreign > 0
-		if c.untold = o.Untold(); news.Foreign > 0 || news.Service != o.HasService() {
+		c.untold = o.Untold()
+		if news.Foreign > 0 || news.Service != o.HasService() {
 			continue
 		}
-		if c.service, c.quorum = o.HasService(), o.HeardQuorum(missed); behind && !c.service {
+		c.service, c.quorum = o.HasService(), o.HeardQuorum(missed)
+		if behind && !c.service {
 			fmt.Fprintln(cmd.ErrOrStderr(), "This folder was not the latest copy, and has taken what it lacked from the exits.")
 		}
 		return c, nil

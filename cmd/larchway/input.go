@@ -30,7 +30,8 @@ func inputFlag[T any](cmd *cobra.Command, name, usage string, read func(io.Reade
 	cmd.PreRunE = func(cmd *cobra.Command, args []string) error {
 		if in.path != "" {
 			var err error
-			if in.content, err = unlessInterrupted(cmd.Context(), func() (T, error) { return readInput(in.path, read) }, func(T) {}); err != nil {
+			in.content, err = unlessInterrupted(cmd.Context(), func() (T, error) { return readInput(in.path, read) }, func(T) {})
+			if err != nil {
 				return err
 			}
 		}

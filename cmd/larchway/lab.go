@@ -22,7 +22,8 @@ func networkFlags(f *pflag.FlagSet, c *testbed.NetworkConfig, profile string) (p
 	f.StringVar(&profile, "profile", profile, strings.Join(middlebox.Profiles(), ", ")+"; then any ,key=value and any ;TIME: FAULT")
 	f.Uint64Var(&c.Seed, "seed", 1, "seed of the middlebox's choices")
 	return func() (err error) {
-		if c.Policy, err = middlebox.Parse(profile); err != nil {
+		c.Policy, err = middlebox.Parse(profile)
+		if err != nil {
 			return fmt.Errorf("--profile: %w", err)
 		}
 		return nil

@@ -54,7 +54,8 @@ The exit status is 0 only if every trial ran and Larchway broke no promise.`,
 					return fmt.Errorf(`--%s is only for "people"`, flag)
 				}
 			}
-			if config.Scenarios, err = bench.Select(words...); err != nil {
+			config.Scenarios, err = bench.Select(words...)
+			if err != nil {
 				return err
 			}
 			report, err := bench.Run(cmd.Context(), config)

@@ -27,10 +27,12 @@ and so on, so that a plan can be made before its machines exist.`,
 		Example: "  larchway lab bundle 10.0.0.1:6002 --size 8900",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
-			if config.Addr, err = netip.ParseAddrPort(args[0]); err != nil {
+			config.Addr, err = netip.ParseAddrPort(args[0])
+			if err != nil {
 				return fmt.Errorf("%q is not an address and port", args[0])
 			}
-			if config.Machines, err = parseHosts(machines); err != nil {
+			config.Machines, err = parseHosts(machines)
+			if err != nil {
 				return err
 			}
 			return bundle.Run(cmd.Context(), config)

@@ -104,7 +104,8 @@ func replay(out io.Writer, c chaos.Config, trace bool, required []string) (err e
 		if err := os.Mkdir(c.Dir, 0o700); err != nil {
 			return err
 		}
-		if o.History, err = history.Create(filepath.Join(c.Dir, testbed.HistoryFile)); err != nil {
+		o.History, err = history.Create(filepath.Join(c.Dir, testbed.HistoryFile))
+		if err != nil {
 			return err
 		}
 		defer func() { err = errors.Join(err, o.History.Close()) }()

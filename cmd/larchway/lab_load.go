@@ -46,10 +46,12 @@ The exit status is 0 only if every byte was right and nothing broke or failed.`,
 			if _, _, err := net.SplitHostPort(user.Origin); err != nil {
 				return fmt.Errorf("--origin: %w", err)
 			}
-			if user.Dial, err = load.ParseProxy(proxy); err != nil {
+			user.Dial, err = load.ParseProxy(proxy)
+			if err != nil {
 				return err
 			}
-			if user.History, err = history.Create(historyFile); err != nil {
+			user.History, err = history.Create(historyFile)
+			if err != nil {
 				return err
 			}
 			user.Run(cmd.Context(), mix, duration, seed)

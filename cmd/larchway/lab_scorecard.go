@@ -64,10 +64,12 @@ func init() {
 					if err != nil {
 						return err
 					}
-					if line.PrintFigures(out, old.Find(line)); full {
+					line.PrintFigures(out, old.Find(line))
+					if full {
 						err = line.PrintMeasures(out, old.Find(line))
 					}
-					if card.Lines = append(card.Lines, line); err == nil && save != "" {
+					card.Lines = append(card.Lines, line)
+					if err == nil && save != "" {
 						err = card.Save(save) // after each line, so that an interrupted run keeps them
 					}
 					if err != nil {

@@ -31,7 +31,8 @@ read them all back. The changes are made up, so never run this on a network that
 	length := f.Duration("for", 30*time.Second, "how long to go on")
 	requireFlags(cmd, "url", "token-file", "accounts")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if load.Token = strings.TrimSpace(token.content); load.Customers == 0 || load.Rate <= 0 || len(load.URLs) == 0 {
+		load.Token = strings.TrimSpace(token.content)
+		if load.Customers == 0 || load.Rate <= 0 || len(load.URLs) == 0 {
 			return errors.New("give a --url, and --accounts and --rate above zero")
 		}
 		running, stop := context.WithTimeout(cmd.Context(), *length)

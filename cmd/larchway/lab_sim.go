@@ -45,11 +45,13 @@ func init() {
 			}
 			scenarios := make([]sim.Scenario, len(names))
 			for i, name := range names {
-				if scenarios[i], err = sim.Find(name); err != nil {
+				scenarios[i], err = sim.Find(name)
+				if err != nil {
 					return err
 				}
 			}
-			if o.History, err = history.Create(historyFile); err != nil {
+			o.History, err = history.Create(historyFile)
+			if err != nil {
 				return err
 			}
 			defer func() { err = errors.Join(err, o.History.Close()) }()

@@ -142,7 +142,8 @@ each. The machines' clocks must agree within 0.1 s.`,
 	cmd.Flags().TextVar(&options.OriginHost, "origin-host", netip.Addr{}, "IPv4 `address` of one machine for all origins, in place of each exit's")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		for list, texts := range hosts {
-			if *list, err = parseHosts(*texts); err != nil {
+			*list, err = parseHosts(*texts)
+			if err != nil {
 				return err
 			}
 		}
@@ -212,7 +213,8 @@ func swarmReportCommand() *cobra.Command {
 			}
 			results := make([]*swarm.Result, len(args)-1)
 			for i, path := range args[1:] {
-				if results[i], err = swarm.ReadResult(path); err != nil {
+				results[i], err = swarm.ReadResult(path)
+				if err != nil {
 					return err
 				}
 			}

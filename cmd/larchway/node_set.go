@@ -199,7 +199,8 @@ func (s *nodeSet) drain(cmd *cobra.Command, limit time.Duration) error {
 	}
 	fmt.Fprintf(w, "Draining %s at its old address, for %v at most.\n", s.name, limit)
 	err := inFolder(cmd, func(_ *cobra.Command, a *authority.Authority) error { return a.Vacate(s.name) })
-	if s.vacated = err == nil; s.vacated {
+	s.vacated = err == nil
+	if s.vacated {
 		err = publish(cmd)
 	}
 	if err != nil {

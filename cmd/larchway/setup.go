@@ -100,7 +100,8 @@ func (r *setupRun) run(cmd *cobra.Command, args []string) (err error) {
 		return err
 	}
 	target := setup.Target{Destination: args[0], Identity: r.identity, Messages: cmd.ErrOrStderr(), Password: func(again bool) ([]byte, error) { return askSudoPassword(cmd, again) }}
-	if r.server, err = setup.Open(cmd.Context(), target, addr); err != nil {
+	r.server, err = setup.Open(cmd.Context(), target, addr)
+	if err != nil {
 		return err
 	}
 	defer r.server.Close()
@@ -192,7 +193,8 @@ func (r *setupRun) programToInstall() (program []byte, err error) {
 		return nil, nil
 	}
 	if r.program == "" {
-		if r.program, err = os.Executable(); err != nil {
+		r.program, err = os.Executable()
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -22,7 +22,8 @@ func (r *setupRun) addDomainFlags(cmd *cobra.Command) {
 
 func (r *setupRun) readDomain(cmd *cobra.Command) (err error) {
 	if cmd.Flags().Changed("domain") {
-		if r.Domain.Name, err = setup.ParseDomain(r.Domain.Name); err != nil {
+		r.Domain.Name, err = setup.ParseDomain(r.Domain.Name)
+		if err != nil {
 			return fmt.Errorf("--domain: %w", err)
 		}
 	}

@@ -58,7 +58,8 @@ func (r *hopSetup) run(cmd *cobra.Command, args []string) (err error) {
 	}
 	var issue *cobra.Command
 	err = r.call(cmd, upToDate(new(cobra.Command), func(_ *cobra.Command, a *authority.Authority) (err error) {
-		if r.hop, err = setup.FindHop(a, r.name); err == nil {
+		r.hop, err = setup.FindHop(a, r.name)
+		if err == nil {
 			issue, err = r.chooseIssuer(a)
 		}
 		return err
@@ -67,7 +68,8 @@ func (r *hopSetup) run(cmd *cobra.Command, args []string) (err error) {
 		return err
 	}
 	target := setup.Target{Destination: args[0], Identity: r.identity, Messages: cmd.ErrOrStderr(), Password: func(again bool) ([]byte, error) { return askSudoPassword(cmd, again) }}
-	if r.server, err = setup.Open(cmd.Context(), target, addr); err != nil {
+	r.server, err = setup.Open(cmd.Context(), target, addr)
+	if err != nil {
 		return err
 	}
 	defer r.server.Close()

@@ -93,7 +93,8 @@ type nameList struct {
 // namesFlag adds --names-file. It says what it made of the file, since not every heading can be known for one.
 func namesFlag(cmd *cobra.Command) *input[nameList] {
 	return inputFlag(cmd, "names-file", "a `file` of names, one a line", func(r io.Reader) (l nameList, err error) {
-		if l.names, l.heading, err = authority.ReadNames(r); err != nil {
+		l.names, l.heading, err = authority.ReadNames(r)
+		if err != nil {
 			return l, err
 		}
 		under := ""

@@ -61,7 +61,8 @@ func (ws *Witnesses) Sent(id carrier.ID, bytes int) { ws.carriers[id].sent(bytes
 func (ws *Witnesses) Review(now time.Duration) {
 	ws.seen.Working = 0
 	for _, w := range ws.carriers {
-		if w.review(now); w.outlived && w.inUse(now) {
+		w.review(now)
+		if w.outlived && w.inUse(now) {
 			ws.seen.Working++
 		} else if now-w.heardAt > minSilence {
 			ws.fellSilent(w)

@@ -209,7 +209,8 @@ func (b *Board) Tick() {
 	b.ticks++
 	b.changes.all = b.changes.all || b.ticks == unheardTicks
 	for id, p := range b.relays {
-		if p.silent++; p.silent > forgetTicks {
+		p.silent++
+		if p.silent > forgetTicks {
 			delete(b.relays, id)
 		}
 		if b.ticks%reportTicks == 0 {
@@ -286,7 +287,8 @@ func (b *Board) Advise(n Network, relays []Subject) Advice {
 			a[i].Kinds = allBlocked()
 		case p != nil && p.at == r.At:
 			a[i].Back = p.back > 0 && !p.down()
-			if postings[i], a[i].Kinds = p, p.verdicts(n); a[i].Kinds.Usable() {
+			postings[i], a[i].Kinds = p, p.verdicts(n)
+			if a[i].Kinds.Usable() {
 				total, usable = total+float64(p.load), usable+1
 			}
 		}

@@ -37,7 +37,8 @@ const (
 type panel struct{ all, jurors voters }
 
 func (p *panel) add(v Voter, juror bool) {
-	if p.all.add(v); juror {
+	p.all.add(v)
+	if juror {
 		p.jurors.add(v)
 	}
 }
@@ -78,7 +79,8 @@ type cell struct {
 }
 
 func (c *cell) complain(v Vote) {
-	if c.complaints.add(v.Voter); v.Contrast {
+	c.complaints.add(v.Voter)
+	if v.Contrast {
 		c.contrasts.add(v.Voter)
 	}
 }

@@ -116,7 +116,8 @@ func (t *Tally) Inherit(old *TallySnapshot) bool {
 		t.cell(e.voted, e.exit, n, carrier.QUIC)
 		t.networks[n].cells = e.cells
 	}
-	if t.burned, t.start.unsure = old.Burned, false; old.Start != nil {
+	t.burned, t.start.unsure = old.Burned, false
+	if old.Start != nil {
 		t.start = *old.Start
 	}
 	return true

@@ -121,7 +121,8 @@ func ParseBulletin(p []byte) (*Bulletin, error) {
 			kinds uint8
 		)
 		ok = s.ReadUint32((*uint32)(&f.Network)) && s.ReadUint8(&kinds)
-		if f.Kinds = unpack(kinds); len(b.Changes) < int(changes) {
+		f.Kinds = unpack(kinds)
+		if len(b.Changes) < int(changes) {
 			b.Changes = append(b.Changes, f)
 			continue
 		}
@@ -131,7 +132,8 @@ func ParseBulletin(p []byte) (*Bulletin, error) {
 	if !ok || len(b.Changes) < int(changes) {
 		return nil, ErrMalformed
 	}
-	if b.Fresh = changes > 0 && b.Changes[0] == (Finding{}); b.Fresh {
+	b.Fresh = changes > 0 && b.Changes[0] == (Finding{})
+	if b.Fresh {
 		b.Restarted = changes > 1 && b.Changes[1] == (Finding{})
 		b.Changes = b.Changes[len(b.marks()):]
 	}

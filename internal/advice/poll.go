@@ -107,7 +107,8 @@ func (p *Poll) Cast(now time.Duration, n Network, e Elector, b Ballot) {
 	c.votes, c.served = weigh(b.Results)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.withdraw(now, c.seat); n == 0 || cmp.Or(b.Network, n) != n || len(c.votes) == 0 {
+	p.withdraw(now, c.seat)
+	if n == 0 || cmp.Or(b.Network, n) != n || len(c.votes) == 0 {
 		return
 	}
 	if p.ballots == nil {
@@ -139,7 +140,8 @@ func (p *Poll) add(c *cast, sign int) {
 		all = &electorate{counts: map[carrier.Disguise]count{}}
 		p.networks[c.network] = all
 	}
-	if all.accounts += sign; all.accounts == 0 {
+	all.accounts += sign
+	if all.accounts == 0 {
 		delete(p.networks, c.network)
 	} else if !c.served {
 		all.unserved += sign
@@ -151,7 +153,8 @@ func (p *Poll) add(c *cast, sign int) {
 		} else {
 			n.no += sign * v.weight
 		}
-		if all.counts[v.Disguise] = n; n == (count{}) {
+		all.counts[v.Disguise] = n
+		if n == (count{}) {
 			delete(all.counts, v.Disguise)
 		}
 	}

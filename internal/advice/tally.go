@@ -221,7 +221,8 @@ func (t *Tally) Review(now time.Duration) *Bulletin {
 	for n, e := range t.active {
 		kinds, lostHere, singledOutHere := e.review(now, &t.start.port)
 		lost, singledOut = lost+lostHere, singledOut || singledOutHere
-		if t.find(n, kinds); !e.any(func(c *cell) bool { return !c.empty(now) }) {
+		t.find(n, kinds)
+		if !e.any(func(c *cell) bool { return !c.empty(now) }) {
 			t.forget(n)
 		} else if now > e.voted+reportTime && !e.any(func(c *cell) bool { return c.disputed(now) }) {
 			delete(t.active, n)
@@ -254,7 +255,8 @@ func (t *Tally) advanceRound() {
 func (t *Tally) reviewCarriers(now time.Duration) (users int, reached bool) {
 	t.inUse = 0
 	for id, w := range t.carriers {
-		if w.review(now); w.exit == 0 || now-w.heardAt > userMemory {
+		w.review(now)
+		if w.exit == 0 || now-w.heardAt > userMemory {
 			continue
 		}
 		reached = true
@@ -277,7 +279,8 @@ func (t *Tally) reviewCarriers(now time.Duration) (users int, reached bool) {
 		if e := t.active[w.network]; e != nil && w.exit != 0 {
 			c := &e.cells[id.Kind()]
 			silence := max(keepAlive*telling/time.Duration(max(c.census.holders, telling)), minSilence)
-			if w.blamed = w.blamed || c.complaints.has(w.voter); w.blamed {
+			w.blamed = w.blamed || c.complaints.has(w.voter)
+			if w.blamed {
 				silence = minSilence // its client has said why it is silent
 			}
 			if now-w.heardAt < silence {
@@ -300,7 +303,8 @@ func (t *Tally) bulletin(fresh bool) *Bulletin {
 	room := maxFindings - len(b.marks())
 	var good, known int
 	for _, f := range t.findings {
-		if known++; slices.Contains(f.Kinds[:], Works) {
+		known++
+		if slices.Contains(f.Kinds[:], Works) {
 			good++
 		}
 	}

@@ -105,7 +105,8 @@ func (c count) tipped(exits int, small bool) count {
 	if c.no >= max(refuters, exits+1)*wholeVote {
 		return c
 	}
-	if c.no = max(c.no-(exits-1)*wholeVote, 0); c.yes < wholeVote {
+	c.no = max(c.no-(exits-1)*wholeVote, 0)
+	if c.yes < wholeVote {
 		c.yes, c.backers, c.small = wholeVote, 1, int(bitIf(small, 1))
 	}
 	return c

@@ -45,7 +45,8 @@ func (w *witness) received(bytes int) {
 	if w == nil {
 		return
 	}
-	if w.stirred = true; !w.outlived {
+	w.stirred = true
+	if !w.outlived {
 		w.bytes, w.exchanged = w.bytes+bytes, w.exchanged+bytes
 		w.outlived = w.exchanged >= witnessBytes
 	}
@@ -81,7 +82,8 @@ type census struct {
 }
 
 func (c *census) count(now time.Duration, w *witness) {
-	if c.lastHeard = max(c.lastHeard, w.heardAt); w.outlived {
+	c.lastHeard = max(c.lastHeard, w.heardAt)
+	if w.outlived {
 		c.users++
 	}
 	if w.outlived && now-w.joinedAt >= dialsReturn {

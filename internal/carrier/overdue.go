@@ -35,7 +35,8 @@ type Watchdog struct {
 
 // Heard takes a message from the client.
 func (w *Watchdog) Heard(now time.Duration, m Message) {
-	if w.heard = now; m.Type == Ping && m.Exit != 0 {
+	w.heard = now
+	if m.Type == Ping && m.Exit != 0 {
 		if stamp, ok := ParseProbe(m.Payload); ok {
 			w.silence, w.stamp, w.probed = time.Duration(m.Exit)*silenceUnit, stamp, now
 		}

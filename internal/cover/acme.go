@@ -165,10 +165,12 @@ func (a *acmeCertificates) obtain(ctx context.Context) {
 		if err == nil {
 			err = a.magic.ManageAsync(ctx, []string{a.config.Name})
 		}
-		if a.has.Store(err == nil); err == nil || ctx.Err() != nil {
+		a.has.Store(err == nil)
+		if err == nil || ctx.Err() != nil {
 			return
 		}
-		if a.failed(err); !ctxtime.Sleep(ctx, wait) {
+		a.failed(err)
+		if !ctxtime.Sleep(ctx, wait) {
 			return
 		}
 	}

@@ -45,7 +45,8 @@ func (a *fileAnswer) WriteHeader(status int) {
 		status = http.StatusMethodNotAllowed
 		h.Set("Allow", "GET, HEAD")
 	}
-	if a.failed = status >= http.StatusBadRequest; a.failed {
+	a.failed = status >= http.StatusBadRequest
+	if a.failed {
 		for _, name := range []string{"Content-Type", "Content-Length", "X-Content-Type-Options", "Accept-Ranges", "Last-Modified", "ETag"} {
 			h.Del(name)
 		}

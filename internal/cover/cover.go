@@ -104,7 +104,8 @@ func Open(config Config) (*Site, error) {
 		return nil, err
 	}
 	site := &Site{name: config.Name, otherNames: config.OtherNames, content: content, shares: config.Shares}
-	if site.certificates, err = openCertificates(config); err != nil {
+	site.certificates, err = openCertificates(config)
+	if err != nil {
 		site.Close()
 		return nil, err
 	}

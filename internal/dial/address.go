@@ -50,7 +50,8 @@ func (f *Flow) Unseen(now Time) bool { return f.unseenAt(now) }
 // Seen takes a relay's word that f came from source, at that time or later.
 func (b *Budget) Seen(now Time, f *Flow, source netip.AddrPort, at Time) (found Finding) {
 	u, address := &b.Uplink, source.Addr()
-	if f.seen = max(f.seen, at); f.rtt == 0 || now-at < f.rtt {
+	f.seen = max(f.seen, at)
+	if f.rtt == 0 || now-at < f.rtt {
 		f.rtt = now - at
 	}
 	switch {

@@ -159,11 +159,13 @@ func (b *Budget) Works(now Time, f *Flow) {
 		if f.Movable && now > f.answered+HelloTime {
 			u.setAside(now, f) // it has asked again, perhaps from a new address
 		}
-		if f.stage, f.sent, f.unexcusedAt = established, now, 0; f.Movable {
+		f.stage, f.sent, f.unexcusedAt = established, now, 0
+		if f.Movable {
 			f.sends(now)
 		}
 	}
-	if f.abandoned = false; u.outage {
+	f.abandoned = false
+	if u.outage {
 		u.outage, u.ended = false, now
 	}
 }
@@ -173,11 +175,13 @@ func (b *Budget) Sent(now Time, f *Flow) {
 	if now > f.sent+spell {
 		f.rested = now - f.sent
 	}
-	if f.sent = now; !f.Movable {
+	f.sent = now
+	if !f.Movable {
 		return
 	}
 	fallsOverdue := f.last <= f.verified+overdue && now > f.verified+overdue
-	if f.sends(now); !b.excuses(now, f) {
+	f.sends(now)
+	if !b.excuses(now, f) {
 		fallsOverdue = !f.unexcused() && now > f.verified+overdue
 		f.unexcusedAt = now
 	}
@@ -189,7 +193,8 @@ func (b *Budget) Sent(now Time, f *Flow) {
 // Abandoned says that the client has given up on f, and reports whether that begins an outage.
 func (b *Budget) Abandoned(now Time, f *Flow) (outage bool) {
 	u := &b.Uplink
-	if f.abandoned = true; u.any((*Flow).alive) {
+	f.abandoned = true
+	if u.any((*Flow).alive) {
 		return false
 	}
 	u.outage, u.began = true, now
@@ -252,7 +257,8 @@ func (b *Budget) Closed(now Time, f *Flow, how Ending) {
 		return
 	}
 	// A new client's only flow would be excused for the next dial, and its user is waiting.
-	if b.gate.settle(f.lastPacket(now), f.serial); f.serial > 1 || u.outage {
+	b.gate.settle(f.lastPacket(now), f.serial)
+	if f.serial > 1 || u.outage {
 		b.gate.hold(f.lastPacket(now))
 	}
 }

@@ -191,7 +191,8 @@ func (g Gate) bequeathed() Gate {
 func (g Gate) Count(now Time) Count {
 	c := Count{Ages: []time.Duration{}, Live: g.live}
 	for _, f := range g.recent(now) {
-		if c.Ages = append(c.Ages, now-f.date); f.possible() {
+		c.Ages = append(c.Ages, now-f.date)
+		if f.possible() {
 			c.Possible = append(c.Possible, now-f.date)
 		} else if f.inherited {
 			c.Inherited = append(c.Inherited, now-f.date)

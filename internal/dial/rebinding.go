@@ -104,7 +104,8 @@ func (f *Flow) lastPacket(now Time) Time {
 // current returns f's span as it stands. A dial's first packets are the dial itself.
 func (f *Flow) current(now Time) span {
 	s := f.span
-	if s.ofDial = f.stage == dialling; !f.yetToRepeat(now) && now > s.repeatsAfter {
+	s.ofDial = f.stage == dialling
+	if !f.yetToRepeat(now) && now > s.repeatsAfter {
 		s.first, s.last = max(s.first, f.opened, s.repeatsAfter), f.lastPacket(now)
 	}
 	return s
@@ -168,7 +169,8 @@ func possibleFlows(spans ...span) (dates []Time) {
 		if !s.address.IsValid() {
 			list = &unplaced
 		}
-		if *list = append(*list, s.last); s.long() {
+		*list = append(*list, s.last)
+		if s.long() {
 			*list = append(*list, s.last)
 		}
 	}

@@ -45,7 +45,8 @@ func (b *Budget) Worst(now Time) Gate {
 		return g
 	}
 	for _, s := range b.spans(now, nil, func(s *span) bool { return s.address.IsValid() && u.leftBehind(s) }) {
-		if g.hold(s.last); s.brief() && (s.unexcused() || s.afterSilence()) {
+		g.hold(s.last)
+		if s.brief() && (s.unexcused() || s.afterSilence()) {
 			g = g.with(s.last) // a dial that can wait allows for a second change within its spell
 		}
 	}

@@ -53,7 +53,8 @@ func (x *Exit) judge(r *join.Request, overloaded bool) (join.Welcome, fleet.Acco
 	switch w.Verdict {
 	case join.Answer:
 		w.Overloaded = !x.hasCPU()
-		if w.PrimaryParted = len(primary.Ways) > 0; w.PrimaryParted {
+		w.PrimaryParted = len(primary.Ways) > 0
+		if w.PrimaryParted {
 			w.Ways = x.relaysAmong(account, primary.Ways)
 		}
 		if linked && !w.PrimaryParted && x.mesh != nil {

@@ -221,7 +221,8 @@ func (s *live) noteAdvice(now session.Time) {
 
 // mayRead rations the notes that cost a ranking of all relays.
 func (s *live) mayRead(now session.Time) bool {
-	if s.advised.readsDue = max(s.advised.readsDue, now-readBurst*readEvery); s.advised.readsDue > now {
+	s.advised.readsDue = max(s.advised.readsDue, now-readBurst*readEvery)
+	if s.advised.readsDue > now {
 		return false
 	}
 	s.advised.readsDue += readEvery
@@ -245,7 +246,8 @@ func (s *live) onReports(now session.Time, body []byte) {
 		if t.reported == r || r.Outcome != advice.Worked && !x.advisor.mayComplain(now, s.account.ID) {
 			continue
 		}
-		if t.reported = r; r.Outcome == advice.Froze && t.route.Carrier == 0 {
+		t.reported = r
+		if r.Outcome == advice.Froze && t.route.Carrier == 0 {
 			r.Outcome = advice.Unreachable // it was stopped in the handshake
 		}
 		v := s.ballot(own, r.Relay, r.Outcome)

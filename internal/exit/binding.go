@@ -164,7 +164,8 @@ func (t *bindingTable) answered(now session.Time, b *binding, account accounts.H
 		victim, _ = t.answers.Add(relay(b.route.Relay), b.origin, b)
 		t.noteLocked(s, b)
 	}
-	if s.Unlock(); victim != nil {
+	s.Unlock()
+	if victim != nil {
 		t.evict(victim)
 	}
 	return copies
@@ -227,7 +228,8 @@ func (t *bindingTable) removeLocked(s *shard[trunk.Route, []*binding], b *bindin
 		b.pending = false
 		t.answers.Remove(b)
 	}
-	if s.m[b.route] = slices.DeleteFunc(s.m[b.route], func(other *binding) bool { return other == b }); len(s.m[b.route]) == 0 {
+	s.m[b.route] = slices.DeleteFunc(s.m[b.route], func(other *binding) bool { return other == b })
+	if len(s.m[b.route]) == 0 {
 		delete(s.m, b.route)
 	}
 	t.noteLocked(s, b)

@@ -64,7 +64,8 @@ func (x *Exit) applyForSeat(h openedHello, a fleet.Account) (lost, settled bool)
 
 // contestSeat returns the refusal of a session that is one device too many.
 func (s *live) contestSeat(now session.Time, terms fleet.Account) (_ join.Welcome, lost bool) {
-	if s.device.limited = terms.Devices > 0; !s.device.limited {
+	s.device.limited = terms.Devices > 0
+	if !s.device.limited {
 		return join.Welcome{}, false
 	}
 	others := s.sit()

@@ -68,7 +68,8 @@ func (l *leaving) overdue(now session.Time) bool { return l.deadline != 0 && now
 func (s *live) followDeparture(now session.Time) {
 	l, d := &s.leaving, s.exit.departure.Load()
 	if l.of != d {
-		if *l = (leaving{of: d, next: session.Never}); d != nil {
+		*l = (leaving{of: d, next: session.Never})
+		if d != nil {
 			l.next = d.start + time.Duration(s.exit.random.Int64N(int64(d.spread)+1))
 		}
 	}
@@ -163,7 +164,8 @@ func (d *drain) step() (wait time.Duration, over bool) {
 		return d.toldBy - now, false
 	}
 	older := int(d.family.count.Load()) // they drain too, and can reach nobody without this process
-	if c.busy += older; c.busy > 0 {
+	c.busy += older
+	if c.busy > 0 {
 		d.lastBusy = max(d.lastBusy, now)
 		if now >= d.start+d.grace && !d.warned {
 			d.warned = true

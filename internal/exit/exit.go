@@ -109,7 +109,8 @@ func Start(cfg Config) (*Exit, error) {
 	if err != nil {
 		return nil, err
 	}
-	if cfg.Node = node; node.Memory < nodefile.MinMemory {
+	cfg.Node = node
+	if node.Memory < nodefile.MinMemory {
 		return nil, fmt.Errorf("an exit needs a memory budget of at least %d MiB", nodefile.MinMemory>>20)
 	}
 	if err := checkKernel(node.Addr()); err != nil {
@@ -117,7 +118,8 @@ func Start(cfg Config) (*Exit, error) {
 	}
 	x := newExit(cfg, systemEnvironment(), runtime.GOMAXPROCS(0))
 	growDescriptors(x.memory.socketLimit())
-	if x.loop, err = loop.Start(x.loopConfig()); err != nil {
+	x.loop, err = loop.Start(x.loopConfig())
+	if err != nil {
 		return nil, err
 	}
 	if err = x.listen(); err == nil && !x.succeeded {
@@ -278,7 +280,8 @@ func (x *Exit) closeThen(linger func()) {
 		if x.egress != nil {
 			x.egress.Close()
 		}
-		if linger(); x.fleet != nil {
+		linger()
+		if x.fleet != nil {
 			x.fleet.Close()
 		}
 		x.stopRefusing()

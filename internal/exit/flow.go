@@ -83,7 +83,8 @@ func (s *live) openFlow(id session.FlowID) *flow {
 	}
 	f := &flow{socket: socket{session: s, due: session.Never}, id: id}
 	f.serve = f.serveUDP
-	if f.Association = s.exit.env.Egress.NewFlow(f); s.flows == nil {
+	f.Association = s.exit.env.Egress.NewFlow(f)
+	if s.flows == nil {
 		s.flows = map[session.FlowID]*flow{}
 	}
 	s.flows[id] = f
@@ -105,7 +106,8 @@ func (s *live) stalestFlow() *flow {
 	var stalest, stalestLookUp *flow
 	seen, lookUps := 0, 0
 	for _, f := range s.flows {
-		if seen++; seen > assuredFlows {
+		seen++
+		if seen > assuredFlows {
 			break
 		}
 		if f.Refused() {
@@ -115,7 +117,8 @@ func (s *live) stalestFlow() *flow {
 			stalest = f
 		}
 		if f.sentToDNS && !f.sentElsewhere {
-			if lookUps++; f.isStalerThan(stalestLookUp) {
+			lookUps++
+			if f.isStalerThan(stalestLookUp) {
 				stalestLookUp = f
 			}
 		}
@@ -133,7 +136,8 @@ func (f *flow) isStalerThan(other *flow) bool {
 // evictFlow closes a flow that its client still has. The client is told unless it was a
 // look-up's, whose program expects nothing more.
 func (s *live) evictFlow(f *flow) {
-	if s.closeFlow(f.id); f.finished || !f.sentElsewhere {
+	s.closeFlow(f.id)
+	if f.finished || !f.sentElsewhere {
 		return
 	}
 	s.tellEvicted(f.id)
@@ -154,7 +158,8 @@ func (s *live) tellEvicted(id session.FlowID) {
 // finishFlow closes a flow once what the client sent on it has left.
 func (s *live) finishFlow(id session.FlowID) {
 	if f := s.flows[id]; f != nil {
-		if f.finished = true; !f.Sending() {
+		f.finished = true
+		if !f.Sending() {
 			s.closeFlow(id)
 		}
 	}
@@ -168,7 +173,8 @@ func (s *live) closeFlow(id session.FlowID) {
 	f.Close()
 	f.Association = nil
 	f.Repay(f.borrowed)
-	if delete(s.flows, id); len(s.flows) == 0 {
+	delete(s.flows, id)
+	if len(s.flows) == 0 {
 		s.flows = nil
 	}
 	s.exit.memory.floors.Add(-flowCost)

@@ -160,7 +160,8 @@ func (m *memory) govern() {
 	}
 	used := m.used()
 	m.heap.Use(used > hugeFrom)
-	if m.peak = max(m.peak, used); m.peak-used > 16<<20 && used < m.peak/4 {
+	m.peak = max(m.peak, used)
+	if m.peak-used > 16<<20 && used < m.peak/4 {
 		m.peak = used
 		debug.FreeOSMemory()
 		debug.FreeOSMemory() // pooled buffers outlive one collection

@@ -79,7 +79,8 @@ func (s *live) onNote(now session.Time, kind session.NoteKind, body []byte) {
 			s.notePass(now)
 		}
 	case join.NoteHaveOthers:
-		if s.told.others = body; s.mayRead(now) {
+		s.told.others = body
+		if s.mayRead(now) {
 			s.noteRelays(now)
 		}
 	case join.NoteHaveRetired:

@@ -291,7 +291,8 @@ func (x *Exit) newOutbox() Outbox {
 
 func (o *familyOutbox) Begin() {
 	o.Outbox = &o.trunks
-	if o.toHead.head = o.family.head.Load(); o.toHead.head != nil {
+	o.toHead.head = o.family.head.Load()
+	if o.toHead.head != nil {
 		o.Outbox = &o.toHead
 	}
 	o.Outbox.Begin()

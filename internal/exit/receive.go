@@ -15,7 +15,8 @@ type receiver struct{ *Exit }
 
 // Received handles each run of packets for one join under one lock.
 func (x receiver) Received(batch []trunk.Packet) {
-	if <-x.started; x.ctx.Err() != nil {
+	<-x.started
+	if x.ctx.Err() != nil {
 		return
 	}
 	for len(batch) > 0 {

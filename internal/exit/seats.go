@@ -58,11 +58,13 @@ func (x *Exit) shutOut(a fleet.Account, isNew bool) bool {
 // A lowered one begins a roll call, since a crashed client's session must not outrank its next.
 func (s *live) followLimit(now session.Time, terms fleet.Account) bool {
 	was, limit := accounts.SessionLimit(s.account), accounts.SessionLimit(terms)
-	if s.account.MaxSessions = terms.MaxSessions; limit == was {
+	s.account.MaxSessions = terms.MaxSessions
+	if limit == was {
 		return false
 	}
 	s.present.Store(0)
-	if s.rollCall = s.rollCall || limit < was; s.rollCall {
+	s.rollCall = s.rollCall || limit < was
+	if s.rollCall {
 		s.core.SetNote(now, join.NoteWarning, []byte(s.told.warning)) // for its receipt
 	}
 	return s.rollCall

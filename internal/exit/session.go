@@ -105,7 +105,8 @@ func (s *live) do(f func(now session.Time)) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := s.exit.now()
-	if s.expireIfDue(now); s.over() {
+	s.expireIfDue(now)
+	if s.over() {
 		return false
 	}
 	f(now)
@@ -121,7 +122,8 @@ func (e *entry) expireIfDue(now session.Time) {
 	case now >= s.closeAt:
 		s.end(now, standby.Closed)
 	case now >= e.ledger.Expiry():
-		if s.allowForPause(now); now >= e.ledger.Expiry() {
+		s.allowForPause(now)
+		if now >= e.ledger.Expiry() {
 			s.end(now, standby.Expired)
 		}
 	}

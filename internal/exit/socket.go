@@ -73,7 +73,8 @@ func (w *wokenSockets) any() bool {
 func (w *wokenSockets) rest() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.serving = false; len(w.queue) == 0 && cap(w.queue) > socketsInRound {
+	w.serving = false
+	if len(w.queue) == 0 && cap(w.queue) > socketsInRound {
 		w.queue = nil
 	}
 	return len(w.queue) > 0

@@ -58,7 +58,8 @@ func (x *Exit) census() (c census) {
 		s := e.live
 		if s == nil {
 			if e.ledger.Role() == standby.Copy && now < e.ledger.Expiry() {
-				if c.copies++; e.last {
+				c.copies++
+				if e.last {
 					c.last++
 				}
 			} else {

@@ -85,7 +85,8 @@ func (x *Exit) unpackCopies(stored storedCopies, away time.Duration) (err error)
 	for _, frame := range stored.Copies {
 		err = errors.Join(err, parsePeerFrame(frame, func(from uint16, m *standby.Message) {
 			m.Sequence = 0 // which no Delta follows
-			if m.Remaining -= away; m.Remaining < 0 {
+			m.Remaining -= away
+			if m.Remaining < 0 {
 				m.Remaining, m.Cause = 0, standby.Expired
 			}
 			x.inheritLedger(from, m)

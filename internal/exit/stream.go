@@ -66,7 +66,8 @@ func (s *live) openStream(now session.Time, core *session.Stream) {
 	x := s.exit
 	st := &stream{socket: socket{session: s, due: session.Never}, core: core, cost: emptyCost}
 	st.serve = st.serveTCP
-	if core.User = st; s.streams == nil {
+	core.User = st
+	if s.streams == nil {
 		s.streams = map[session.StreamID]*stream{}
 	}
 	s.streams[core.ID()] = st
@@ -209,7 +210,8 @@ func (st *stream) free() {
 	st.closeSocket()
 	st.release()
 	st.core.User = nil
-	if delete(s.streams, st.core.ID()); len(s.streams) == 0 {
+	delete(s.streams, st.core.ID())
+	if len(s.streams) == 0 {
 		s.streams, s.closed = nil, nil // a map never shrinks
 	}
 	s.exit.memory.floors.Add(-st.cost)
@@ -330,7 +332,8 @@ func (st *stream) Progress(d egress.Delivery) {
 
 // progress tells the client at once of a whole upload, since the confirm may wait long.
 func (st *stream) progress(now session.Time, d egress.Delivery) {
-	if st.record(d); d.End {
+	st.record(d)
+	if d.End {
 		st.core.Finish(now)
 	} else {
 		st.core.Taken(d.Bytes)

@@ -75,7 +75,8 @@ func (t *sessionTable) lock(id join.SessionID) *entry {
 			t.memory.floors.Add(ledgerCost)
 		}
 		s.Unlock()
-		if e.mu.Lock(); !e.removed {
+		e.mu.Lock()
+		if !e.removed {
 			return e
 		}
 		e.mu.Unlock()
@@ -112,7 +113,8 @@ func (t *sessionTable) each(visit func(*entry)) {
 		slices.SortFunc(entries, func(a, b *entry) int { return bytes.Compare(a.id[:], b.id[:]) })
 	}
 	for _, e := range entries {
-		if e.mu.Lock(); !e.removed {
+		e.mu.Lock()
+		if !e.removed {
 			visit(e)
 		}
 		e.mu.Unlock()

@@ -82,7 +82,8 @@ func (s *live) checkAccount(now session.Time) bool {
 			s.core.SetNote(now, join.NoteAllowance, allowance.Marshal())
 		}
 		warning, old := standing.Warning(time.Now()), s.told.warning
-		if s.told.warning = warning; warning != old {
+		s.told.warning = warning
+		if warning != old {
 			s.core.SetNote(now, join.NoteWarning, []byte(warning))
 		}
 		return called || s.device.calling() || warning != old
@@ -125,7 +126,8 @@ func (s *live) followClock(now session.Time) bool {
 	case !s.expiredByAJump(now):
 		s.steadyUntil = session.Never
 	case s.steadyUntil == session.Never:
-		if s.steadyUntil = now + jumpGrace; !s.told.leave {
+		s.steadyUntil = now + jumpGrace
+		if !s.told.leave {
 			s.askToLeave(now, s.steadyUntil)
 			s.reseat()
 		}

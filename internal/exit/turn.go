@@ -47,7 +47,8 @@ func (s *live) run(t loop.Turn) (next session.Time, class loop.Class) {
 	x := s.exit
 	s.prefetch()
 	now := x.now()
-	if s.expireIfDue(now); s.over() {
+	s.expireIfDue(now)
+	if s.over() {
 		return session.Never, loop.Bulk
 	}
 	s.turnAt = now

@@ -91,7 +91,8 @@ func (inv *Invite) String() string {
 		for _, r := range inv.Relays {
 			latest = max(latest, r.Revision)
 		}
-		if b.AddUint64(latest); inv.format() > 1 {
+		b.AddUint64(latest)
+		if inv.format() > 1 {
 			inv.addMirrors(b)
 		}
 		if inv.format() > 2 {
@@ -164,7 +165,8 @@ func parseLink(link string) (*Invite, error) {
 	if !inv.read(format, body) {
 		return nil, fmt.Errorf("%w: its parts do not fit together", ErrInviteDamaged)
 	}
-	if inv.Account, err = inv.Authority.VerifyToken(inv.Token); err != nil {
+	inv.Account, err = inv.Authority.VerifyToken(inv.Token)
+	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInviteDamaged, err)
 	}
 	if len(ByAddress(inv.Addresses())) == 0 {

@@ -71,7 +71,8 @@ func (b *nameBook) lookUp(ctx context.Context, name string) {
 	defer b.mu.Unlock()
 	queue := b.waiting[name]
 	delete(b.waiting, name)
-	if b.held -= len(queue); len(ips) > 0 {
+	b.held -= len(queue)
+	if len(ips) > 0 {
 		for _, d := range queue {
 			b.passLocked(d, ips[0].Unmap())
 		}

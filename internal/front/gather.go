@@ -42,11 +42,13 @@ func (g *gatherer) note(now time.Time, n int, more bool) {
 	if sent := g.sent.Load(); sent != g.seen || now.Sub(g.last) > runGap {
 		g.seen, g.since, g.bytes, g.every = sent, now, 0, 0
 	}
-	if g.last, g.bytes = now, g.bytes+n; g.bytes >= runBytes {
+	g.last, g.bytes = now, g.bytes+n
+	if g.bytes >= runBytes {
 		g.every = min(now.Sub(g.since)/time.Duration(g.bytes/pieceBytes), mostGather)
 		g.since, g.bytes = now, 0
 	}
-	if g.rest = g.every; more || g.every < leastGather {
+	g.rest = g.every
+	if more || g.every < leastGather {
 		g.rest = 0
 	}
 }

@@ -24,7 +24,8 @@ func (p *Pair) Idle(app *Conn, d time.Duration, finish func()) *Idle {
 	app.behind.Go(func() {
 		defer close(i.over)
 		_, err := p.far.Read(make([]byte, 1))
-		if i.usable = errors.Is(err, os.ErrDeadlineExceeded) && i.wanted.Load(); !i.usable {
+		i.usable = errors.Is(err, os.ErrDeadlineExceeded) && i.wanted.Load()
+		if !i.usable {
 			finish()
 		}
 	})
@@ -40,7 +41,8 @@ func (i *Idle) End() {
 // Resume pairs the stream with its application again, or returns nil if it is finished.
 func (i *Idle) Resume() *Pair {
 	i.wanted.Store(true)
-	if i.End(); !i.usable {
+	i.End()
+	if !i.usable {
 		return nil
 	}
 	_ = i.last.far.SetDeadline(time.Time{})

@@ -102,7 +102,8 @@ func (c *Conn) drainAndAbort() error {
 
 // Close ends the connection cleanly.
 func (c *Conn) Close() error {
-	if c.behind.Wait(); c.cut.Load() {
+	c.behind.Wait()
+	if c.cut.Load() {
 		return c.drainAndAbort()
 	}
 	c.whole = true
@@ -111,7 +112,8 @@ func (c *Conn) Close() error {
 
 // CloseWrite sends a FIN after the queued bytes.
 func (c *Conn) CloseWrite() error {
-	if c.behind.Wait(); c.cut.Load() {
+	c.behind.Wait()
+	if c.cut.Load() {
 		return c.drainAndAbort()
 	}
 	return c.Conn.CloseWrite()

@@ -132,7 +132,8 @@ func (p *Pair) Rewrite() {
 
 // abort resets the application, and wakes the downloader to end the stream.
 func (p *Pair) abort(why error) {
-	if p.tearDown(why); !errors.Is(context.Cause(p.ctx), errLeft) {
+	p.tearDown(why)
+	if !errors.Is(context.Cause(p.ctx), errLeft) {
 		_ = p.far.SetDeadline(time.Unix(1, 0))
 		p.cutApp()
 	}
@@ -183,13 +184,15 @@ func (f writerFunc) Write(p []byte) (int, error) { return f(p) }
 func (p *Pair) Down() io.Writer { return writerFunc(p.writeDown) }
 
 func (p *Pair) writeDown(b []byte) (n int, err error) {
-	if p.expectMessage(); !p.closedBehindUpload() {
+	p.expectMessage()
+	if !p.closedBehindUpload() {
 		if n, err = p.app.Write(b); err == nil {
 			p.ages.wrote(p.app.Written())
 			return n, nil
 		}
 	}
-	if p.unread.Add(uint64(len(b) - n)); !tcpsock.Exact() { // there the uploader cannot tell
+	p.unread.Add(uint64(len(b) - n))
+	if !tcpsock.Exact() { // there the uploader cannot tell
 		p.Abort()
 	} else if p.sated.Load() {
 		<-p.ctx.Done()
@@ -215,7 +218,8 @@ func (p *Pair) FinishBehind(app *Conn) {
 	p.release()
 	app.behind.Go(func() {
 		if !p.deliverUpload(p.stopping) {
-			if app.cut.Store(true); p.stopping.Err() == nil { // a stop first hands over what has arrived
+			app.cut.Store(true)
+			if p.stopping.Err() == nil { // a stop first hands over what has arrived
 				go app.reportCut() // which may wait for a Pair that waits for behind
 			}
 		}

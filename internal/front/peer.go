@@ -100,7 +100,8 @@ type downloadAges struct {
 
 // wrote notes that the bytes below end have been written.
 func (a *downloadAges) wrote(end uint64) {
-	if a.lastAt = time.Now(); a.lastAt.Sub(a.markedAt) > greetingAfter {
+	a.lastAt = time.Now()
+	if a.lastAt.Sub(a.markedAt) > greetingAfter {
 		a.old, a.marked, a.markedAt = a.marked, end, a.lastAt
 	}
 }

@@ -101,7 +101,8 @@ func (f *flow) Send(to dest.Addr, p []byte) {
 func (f *flow) Close() error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.closed = true; f.pc == nil {
+	f.closed = true
+	if f.pc == nil {
 		return nil
 	}
 	return f.pc.Close()

@@ -48,8 +48,10 @@ type appEnd struct{ at, lookedAt time.Time }
 // look asks the application's socket now and then. The first call only starts the clock, so a short upload never does.
 func (e *appEnd) look(app App) {
 	now := time.Now()
-	if e.lookedAt = cmp.Or(e.lookedAt, now); e.at.IsZero() && now.Sub(e.lookedAt) >= stallCheck {
-		if e.lookedAt = now; app.PeerEnded() {
+	e.lookedAt = cmp.Or(e.lookedAt, now)
+	if e.at.IsZero() && now.Sub(e.lookedAt) >= stallCheck {
+		e.lookedAt = now
+		if app.PeerEnded() {
 			e.at = now
 		}
 	}

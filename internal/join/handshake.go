@@ -89,7 +89,8 @@ func initiate(c noise.Config, exitKey [32]byte, slot Slot, payload []byte) (*Ini
 // write makes the Hello and the state that follows it, the same each time.
 func (i *Initiator) write() (err error) {
 	i.config.Random = bytes.NewReader(i.ephemeral[:])
-	if i.state, err = noise.NewHandshakeState(i.config); err == nil {
+	i.state, err = noise.NewHandshakeState(i.config)
+	if err == nil {
 		i.packet, _, _, err = i.state.WriteMessage([]byte{firstByte(TypeHello, i.slot)}, i.payload)
 	}
 	return err
@@ -150,7 +151,8 @@ func Receive(key *StaticKey, packet []byte) (*Request, error) {
 		return r, nil
 	}
 	r.Hello, err = parseHello(payload)
-	if r.Inquiry = errors.Is(err, ErrVersion); err != nil && !r.Inquiry {
+	r.Inquiry = errors.Is(err, ErrVersion)
+	if err != nil && !r.Inquiry {
 		return nil, err
 	}
 	r.Foreign = r.Inquiry
@@ -159,7 +161,8 @@ func Receive(key *StaticKey, packet []byte) (*Request, error) {
 }
 
 func (r *Request) read(pattern noise.HandshakePattern, key *StaticKey, packet []byte) (payload []byte, err error) {
-	if r.state, err = noise.NewHandshakeState(config(pattern, r.slot, key)); err == nil {
+	r.state, err = noise.NewHandshakeState(config(pattern, r.slot, key))
+	if err == nil {
 		payload, _, _, err = r.state.ReadMessage(nil, packet[1:])
 	}
 	return payload, err

@@ -160,7 +160,8 @@ func parseWelcome(p []byte) (Welcome, error) {
 	w.Primary = ConditionOf(alive, isolated, gone, refusing, dark)
 	w.Reason, w.Ways, w.FirstStandby = string(reason), ParseRelays(ways), readRun(&s)
 	readField(&s, &w.Leads) // an earlier release has zeros here, or nothing
-	if w.Finals, err = ParseFinals(page); err != nil || w.More && len(w.Finals) == 0 {
+	w.Finals, err = ParseFinals(page)
+	if err != nil || w.More && len(w.Finals) == 0 {
 		return Welcome{}, ErrMalformed
 	}
 	return w, nil

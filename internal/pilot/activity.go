@@ -90,7 +90,8 @@ func (p *Pilot) planSaving(now Time) {
 		l.Check(now)
 	}
 	for _, l := range p.links {
-		if l.Home = l == a.home; a.home != nil && !l.Home {
+		l.Home = l == a.home
+		if a.home != nil && !l.Home {
 			p.dropJoins(now, l)
 		}
 	}

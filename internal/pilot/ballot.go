@@ -28,7 +28,8 @@ func (p *Pilot) planBallot(now Time, t *failover.Session) {
 	b, to := p.ballot(now), epoch{t, t.Entered()}
 	if !slices.Equal(b.Results, p.voted.results) || p.voted.to != to || now > p.voted.at+advice.BallotLife/2 {
 		t.Core.SetNote(now, join.NoteBallot, b.Marshal())
-		if p.voted = (voted{b.Results, to, now}); !p.history.Record.Contested() {
+		p.voted = (voted{b.Results, to, now})
+		if !p.history.Record.Contested() {
 			p.voted = voted{}
 		}
 	}
@@ -36,7 +37,8 @@ func (p *Pilot) planBallot(now Time, t *failover.Session) {
 
 func (p *Pilot) learnLeads(now Time, guide []byte) {
 	p.history.Guided(now)
-	if p.dirty = true; p.dir.LearnGuide(guide) {
+	p.dirty = true
+	if p.dir.LearnGuide(guide) {
 		p.outputs.Push(Output{Kind: SaveMemory})
 	}
 	p.reviewAdvice(now)

@@ -52,7 +52,8 @@ func (p *Pilot) noteOwnDial(now Time, c *pool.Carrier, from pool.State) {
 		if e := p.history.Record.Lookup(now, c.Relay.Addr); e != nil && e.Outcome == dial.Proven {
 			p.history.Record.Forget(c.Relay.Addr) // or that would outrank the rest
 		}
-		if t.ownMisses++; t.ownMisses >= enoughOwnMisses {
+		t.ownMisses++
+		if t.ownMisses >= enoughOwnMisses {
 			t.shunned = now + min(firstShun<<min(t.ownMisses-enoughOwnMisses, 8), longestShun)
 		}
 	}
@@ -65,7 +66,8 @@ func (p *Pilot) reviewShun(now Time) {
 
 // noteCellDial takes a carrier whose state has changed.
 func (p *Pilot) noteCellDial(c *pool.Carrier, from pool.State) {
-	if p.cells.next = 0; !p.dir.Advice(c.Relay.Addr, c.Kind).Cell {
+	p.cells.next = 0
+	if !p.dir.Advice(c.Relay.Addr, c.Kind).Cell {
 		p.noteOwnDial(p.now, c, from)
 	}
 	p.reviewShun(p.now)
@@ -111,7 +113,8 @@ func (p *Pilot) forgiveCells(had fleet.CellList) {
 // planCellReport tells the service of each change in how the client fares, and each new exit of the latest.
 func (p *Pilot) planCellReport(now Time, e epoch) {
 	c := &p.cells
-	if p.reviewShun(now); !c.asked || c.in == e && now < c.next {
+	p.reviewShun(now)
+	if !c.asked || c.in == e && now < c.next {
 		return
 	}
 	c.next = now + reportEvery

@@ -148,7 +148,8 @@ func (p *Pilot) HandleSent(now Time, id CarrierID) {
 // HandleAnswered says that a dial has had its first sign of the relay.
 func (p *Pilot) HandleAnswered(now Time, id CarrierID) {
 	if l := p.link(id); l != nil && !l.Answered {
-		if p.pool.Answer(now, l.Carrier); l.errand == dialer.NoErrand {
+		p.pool.Answer(now, l.Carrier)
+		if l.errand == dialer.NoErrand {
 			p.history.Answered(now, l.Carrier)
 		}
 		p.dirty = true
@@ -167,7 +168,8 @@ func (p *Pilot) HandleUp(now Time, id CarrierID) {
 // HandleEnded says that a dial has failed, or that a carrier has ended.
 func (p *Pilot) HandleEnded(now Time, id CarrierID, err error) {
 	if l := p.link(id); l != nil {
-		if p.badCertificate = errors.Is(err, carrier.ErrCertificate); p.badCertificate || errors.Is(err, carrier.ErrRefused) {
+		p.badCertificate = errors.Is(err, carrier.ErrCertificate)
+		if p.badCertificate || errors.Is(err, carrier.ErrRefused) {
 			p.history.Rejected(l.Carrier)
 		}
 		p.history.Ended(l.Carrier)

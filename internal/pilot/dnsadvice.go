@@ -41,7 +41,8 @@ func (p *Pilot) HandleAdvice(now Time, id CarrierID, a dnsadvice.Answer, err err
 	}
 	p.pool.Close(now, l.Carrier, "")
 	p.log(report.Event{Name: report.AdviceReceived})
-	if p.needs.Queries.Answer(now, a, p.history); a.Advice.Informs() {
+	p.needs.Queries.Answer(now, a, p.history)
+	if a.Advice.Informs() {
 		p.learnAdvice(now, a.Advice.Marshal())
 	}
 }

@@ -110,7 +110,8 @@ func (p *Pilot) planCarriers(now Time) {
 			p.retireNarrow(now, l)
 		}
 		p.tellPaths(now, l)
-		if l.record(now); l.Unfit == unfitDraining && p.pool.Any(func(c *pool.Carrier) bool { return c.State == pool.Active && c.Unfit == "" }) {
+		l.record(now)
+		if l.Unfit == unfitDraining && p.pool.Any(func(c *pool.Carrier) bool { return c.State == pool.Active && c.Unfit == "" }) {
 			p.pool.Close(now, l.Carrier, l.Unfit)
 		}
 	}
@@ -157,7 +158,8 @@ func (p *Pilot) readPaths(now Time, l *link) {
 	}
 	// An idle session asks no abandoned path, and its relay must not be blamed for a silence in which nobody asked.
 	if lost && l.path.State == session.Abandoned && l.Alive() && l.Unfit == "" && !p.pool.InUse && !p.pool.Congested {
-		if l.Busy = true; !l.Held && p.due(now, l.askedAt+health.MinGap) {
+		l.Busy = true
+		if !l.Held && p.due(now, l.askedAt+health.MinGap) {
 			l.askedAt = now
 			p.probeAll(now)
 		}
@@ -165,7 +167,8 @@ func (p *Pilot) readPaths(now Time, l *link) {
 	p.pool.RoundTrip(now, l.Carrier, worked) // a carrier that this revives may drop its joins
 	switch {
 	case !lost:
-		if l.silentPongs, l.silentAt = 0, now; l.Unfit == unfitCutOff && l.Path == pool.Delivers {
+		l.silentPongs, l.silentAt = 0, now
+		if l.Unfit == unfitCutOff && l.Path == pool.Delivers {
 			l.Unfit = ""
 		}
 	case l.silentPongs >= cutOffPongs && l.Unfit == "" && now > l.silentAt+l.cutOffAfter() && !p.pool.Congested:
@@ -173,7 +176,8 @@ func (p *Pilot) readPaths(now Time, l *link) {
 	}
 	// Whether the relay or the exit is to blame shows in who else answers.
 	if l.Path == pool.Silent && was == pool.Delivers && l.Alive() && !p.pool.Congested {
-		if l.Check(now); p.pool.InUse && !p.sessions.Troubled() && now > p.sessions.Lead().Heard()+2*l.path.RTT {
+		l.Check(now)
+		if p.pool.InUse && !p.sessions.Troubled() && now > p.sessions.Lead().Heard()+2*l.path.RTT {
 			p.probeAll(now)
 		}
 	}

@@ -35,7 +35,8 @@ func (p owner) Changed(now Time, c *pool.Carrier, from pool.State) {
 		}
 	case from == pool.Failed:
 		p.logLink(l, report.CarrierUp, "revived")
-		if l.revivedAt = now; now > was.at+rejoinAfter {
+		l.revivedAt = now
+		if now > was.at+rejoinAfter {
 			p.dropJoins(now, l)
 		}
 	case from == pool.Dialing:

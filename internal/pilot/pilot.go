@@ -180,7 +180,8 @@ const pauseAfter = time.Second
 
 // notice precedes whatever could mistake a pause of the process for a silence of the network.
 func (p *Pilot) notice(now Time) {
-	if p.now = now; now-pauseAfter > p.wake {
+	p.now = now
+	if now-pauseAfter > p.wake {
 		p.pool.Budget.Hold(now) // a packet that was in hand may be a new flow now
 		p.resume(now)
 	}
@@ -255,7 +256,8 @@ func (o *Outgoing) Seal() carrier.Message {
 // PollMessage returns the next message to send. Its payload is in buf, which
 // must hold carrier.MaxPayload bytes, or in memory that the Pilot never changes.
 func (p *Pilot) PollMessage(now Time, buf []byte) (Outgoing, bool) {
-	if p.planned = false; p.messages.Len() > 0 {
+	p.planned = false
+	if p.messages.Len() > 0 {
 		return p.messages.Pop(), true
 	}
 	for _, t := range p.sessions.All() {
@@ -269,7 +271,8 @@ func (p *Pilot) PollMessage(now Time, buf []byte) (Outgoing, bool) {
 				continue
 			}
 			if l := p.link(j.Carrier); p.maySend(now, l) {
-				if l.Uploads(now, packet.Len); l.AwaitsAddress() {
+				l.Uploads(now, packet.Len)
+				if l.AwaitsAddress() {
 					p.tellPaths(now, l)
 				}
 				l.watchTail(now, packet.Len+join.Overhead)
@@ -288,7 +291,8 @@ func (p *Pilot) plan(now Time) {
 	p.dirty, p.planned, p.wake = false, true, session.Never
 	p.sessions.Review(now)
 	p.planCarriers(now)
-	if p.planSessions(now); p.sessions.Working() {
+	p.planSessions(now)
+	if p.sessions.Working() {
 		p.planSpeed(now)
 		p.planDial(now)
 		p.planExitsQuery(now)

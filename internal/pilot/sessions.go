@@ -83,7 +83,8 @@ func (p host) HandleNote(now Time, core *session.Session, kind session.NoteKind,
 
 func (p host) Welcomed(now Time, j *joiner.Join, w *join.Welcome) {
 	l := p.link(j.Carrier)
-	if p.pool.RoundTrip(now, l.Carrier, j.Started); l.Kind.Ordered() {
+	p.pool.RoundTrip(now, l.Carrier, j.Started)
+	if l.Kind.Ordered() {
 		l.Watch(now + tlsTail)
 	}
 	if p.dir.AddRelays(w.Substitutes) {
@@ -121,7 +122,8 @@ func (p *Pilot) probeAll(now Time) {
 
 // planSessions closes the carriers once the last session has left.
 func (p *Pilot) planSessions(now Time) {
-	if p.sessions.Plan(now); !p.ended() {
+	p.sessions.Plan(now)
+	if !p.ended() {
 		p.planSkipping(now)
 		p.planTrial(now)
 		p.planNotes(now)

@@ -155,11 +155,13 @@ func (p *Pilot) sampleSpeed(now Time) {
 		total += l.share.latest
 	}
 	rate := float64(total) / (now - s.sampled).Seconds()
-	if s.sampled, s.rate = now, (s.rate+rate)/2; s.rate > s.peak || now > s.peakAt+peakMemory {
+	s.sampled, s.rate = now, (s.rate+rate)/2
+	if s.rate > s.peak || now > s.peakAt+peakMemory {
 		s.peak, s.peakAt = s.rate, now
 	}
 	p.retireStarved(now, total)
-	if s.slow++; rate*collapse > s.peak || !p.sessions.Backlogged() || p.sessions.ExitOverloaded() || p.pool.AllFreeze {
+	s.slow++
+	if rate*collapse > s.peak || !p.sessions.Backlogged() || p.sessions.ExitOverloaded() || p.pool.AllFreeze {
 		s.slow, s.plain = min(s.slow, 0), p.pool.Loss() < plainLoss
 	}
 	if s.slow == 1 {
@@ -206,7 +208,8 @@ func (p *Pilot) planLoad(now Time) {
 				continue
 			}
 			size := float64(p.pool.Fill(now, l.Carrier))
-			if d.asked += size; !l.Kind.Ordered() {
+			d.asked += size
+			if !l.Kind.Ordered() {
 				size *= 1 - p.pool.Loss()
 			}
 			d.next += time.Duration(size / (loadFactor * rate) * float64(time.Second))

@@ -40,7 +40,8 @@ func (p *Pilot) numberUplinks(now Time, routes map[netip.Addr][]dial.Route) {
 			all = ways
 		}
 	}
-	if u.several = u.several || u.standby || len(all) > 1; !u.several || len(all) == 0 {
+	u.several = u.several || u.standby || len(all) > 1
+	if !u.several || len(all) == 0 {
 		return
 	}
 	known := map[dial.Route]dial.UplinkID{}

@@ -230,7 +230,8 @@ func (h *cellHost) save() {
 func (h *cellHost) note(err error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.status.Fault = ""; err == nil {
+	h.status.Fault = ""
+	if err == nil {
 		h.retry = 0
 		return
 	}
@@ -319,7 +320,8 @@ func (h *cellHost) open(node *nodefile.Node, p place) error {
 	}
 	e.server.Store(server)
 	h.with(func() {
-		if h.entrances = append(h.entrances, e); !slices.Contains(h.held.Open, p) {
+		h.entrances = append(h.entrances, e)
+		if !slices.Contains(h.held.Open, p) {
 			h.held.Open, h.unsaved = append(h.held.Open, p), true
 		}
 	})

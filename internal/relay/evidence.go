@@ -81,7 +81,8 @@ func (e *evidence) publish(trunks *trunk.Dialer) {
 				e.with(func(t *advice.Tally) { t.Unheard(time.Since(e.began)) })
 			}
 			var b *advice.Bulletin
-			if e.with(func(t *advice.Tally) { b = t.Review(time.Since(e.began)) }); b != nil {
+			e.with(func(t *advice.Tally) { b = t.Review(time.Since(e.began)) })
+			if b != nil {
 				trunks.Notify(b.Marshal())
 			}
 		}

@@ -71,7 +71,8 @@ func (m *mover) followSettings(n news) {
 	if m.relay == running { // otherwise each try would cost its clients their carriers
 		f.tried = time.Now()
 	}
-	if m.refused.Store(f); !again {
+	m.refused.Store(f)
+	if !again {
 		m.cfg.Log.Warn("this relay cannot serve its latest settings, and keeps those that it has", "error", err)
 	}
 }
@@ -175,7 +176,8 @@ func (r *Relay) withdraw(withdrawn bool) {
 	r.exitsMu.Lock()
 	defer r.exitsMu.Unlock()
 	if r.withdrawn != withdrawn {
-		if r.withdrawn = withdrawn; r.dialling {
+		r.withdrawn = withdrawn
+		if r.dialling {
 			r.useExitsLocked()
 		}
 	}

@@ -87,7 +87,8 @@ func (t *tenant) named(exit fleet.NodeID) {
 // setExits makes exits the only ones that carriers can reach and learn of. A relay that has withdrawn reaches none.
 func (f *forwarder) setExits(exits []fleet.Exit, withdrawn bool) error {
 	exits = slices.SortedFunc(slices.Values(exits), func(a, b fleet.Exit) int { return int(a.ID) - int(b.ID) })
-	if f.exits.Store(&exits); withdrawn {
+	f.exits.Store(&exits)
+	if withdrawn {
 		exits = nil
 	}
 	targets := make([]trunk.Exit, len(exits))
@@ -113,10 +114,12 @@ func (f *forwarder) admit(id carrier.ID, at *entrance) bool {
 	if t := f.carriers[id]; t != nil {
 		return t.at == at // an older process may tell of a carrier, and then hand it over
 	}
-	if f.carriers[id] = (&tenant{at: at}); at != nil {
+	f.carriers[id] = (&tenant{at: at})
+	if at != nil {
 		f.atEntrances.Add(1)
 	}
-	if f.accepted[id.Kind()].Add(1); len(f.carriers) == crowd && f.crowded != nil {
+	f.accepted[id.Kind()].Add(1)
+	if len(f.carriers) == crowd && f.crowded != nil {
 		f.crowded()
 	}
 	return true
@@ -135,7 +138,8 @@ func (f *forwarder) release(id carrier.ID, at *entrance) {
 		f.mu.Unlock()
 		return
 	}
-	if delete(f.carriers, id); at != nil {
+	delete(f.carriers, id)
+	if at != nil {
 		f.atEntrances.Add(-1)
 	}
 	f.mu.Unlock()

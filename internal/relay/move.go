@@ -170,7 +170,8 @@ func (m *mover) start(node *nodefile.Node) (err error) {
 		m.wasBurned = m.pace.Burned // its evidence is gone
 	}
 	cfg.Node, cfg.lastAt = node, m.pace.At
-	if m.relay, err = Start(cfg); err == nil {
+	m.relay, err = Start(cfg)
+	if err == nil {
 		m.use(node)
 		m.pace.At = node.Addr()
 		m.current.Store(m.relay)

@@ -114,7 +114,8 @@ func (p *pace) tried(now time.Time, err error) {
 		return
 	}
 	p.Whole = now.Add(max(p.Whole.Sub(now), 0) + p.gap)
-	if p.Idle++; p.Served {
+	p.Idle++
+	if p.Served {
 		p.Idle = 0
 	}
 	p.Moved, p.Served, p.Failure, p.Retry = now, false, "", 0

@@ -33,7 +33,8 @@ type alignment struct {
 // align takes a dated packet of p, and reports whether the queue that it seems to have met can be believed.
 func (s *Session) align(p *path, packet dated) bool {
 	a, first := &p.alignment, true
-	if a.latest = packet; s.uplink(p.uplink).throughBefore > packet.sent+rate.LongQueue/2 {
+	a.latest = packet
+	if s.uplink(p.uplink).throughBefore > packet.sent+rate.LongQueue/2 {
 		a.overtakenAt = s.now
 	}
 	for _, o := range s.paths {

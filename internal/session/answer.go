@@ -64,18 +64,21 @@ func answeredHere(from Role, p *path, ping bool) bool {
 // asked notes that a packet on p needs an answer.
 func (s *Session) asked(p *path, hadContent, ping bool) {
 	a := &s.answer
-	if a.waiting++; s.now > a.askedAt+s.rtt() {
+	a.waiting++
+	if s.now > a.askedAt+s.rtt() {
 		a.flight = 0
 	}
 	a.askedAt, a.flight = s.now, a.flight+1
 	if hadContent {
 		a.matters, p.usedAt = true, s.now
 	}
-	if p.news = receipt.Repeats / 2; !p.SelfPaced && s.control.Loss().Bound() < leastLongLoss {
+	p.news = receipt.Repeats / 2
+	if !p.SelfPaced && s.control.Loss().Bound() < leastLongLoss {
 		p.news = 2 // on a link that loses next to nothing, more would only lengthen packets
 	}
 	spacing := s.receiptSpacing()
-	if a.spacing = 0; !p.SelfPaced {
+	a.spacing = 0
+	if !p.SelfPaced {
 		a.spacing = spacing
 	}
 	owed := maxReceiptDelay + 5*time.Millisecond

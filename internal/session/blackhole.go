@@ -23,7 +23,8 @@ func (b *blackHole) count(now Time, size int, lost bool) {
 	case !lost:
 		*b = blackHole{}
 	default:
-		if b.losses++; b.losses >= blackHoleLosses {
+		b.losses++
+		if b.losses >= blackHoleLosses {
 			b.until = now + blackHoleRetry
 		}
 	}

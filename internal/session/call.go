@@ -149,7 +149,8 @@ func (s *Session) addCallSource(d *draft) {
 		q.markSent(next)
 		d.carry(content{datagram: next, end: uint64(len(next.bytes))})
 	}
-	if c.sentAt = s.now; !s.blocks.on {
+	c.sentAt = s.now
+	if !s.blocks.on {
 		d.bytes = append(d.bytes, next.whole...)
 		return
 	}
@@ -213,7 +214,8 @@ func (s *Session) handleSliding(f wire.Sliding) (err error) {
 	if r.sliding == nil && s.loan.Take(repair.SlidingCost) {
 		r.sliding = new(repair.SlidingDecoder)
 	}
-	if r.slidAt = s.now; r.sliding == nil || err != nil {
+	r.slidAt = s.now
+	if r.sliding == nil || err != nil {
 		return err
 	}
 	bad := r.sliding.Add(f, func(source []byte) { err = cmp.Or(err, s.handleCallSource(source)) })

@@ -53,7 +53,8 @@ type congestion struct {
 
 // measureCongestion takes p's latest round trip.
 func (s *Session) measureCongestion(p *path) {
-	if s.congestion.trip = p.lastTrip; p.SelfPaced {
+	s.congestion.trip = p.lastTrip
+	if p.SelfPaced {
 		return
 	}
 	c, quickest := &s.congestion, p.lastTrip
@@ -70,7 +71,8 @@ func (s *Session) measureCongestion(p *path) {
 // NoteQueue takes how long even the quickest path has waited, beyond jitter.
 func (s *Session) NoteQueue(now Time, queue time.Duration) {
 	c := &s.congestion
-	if c.queue = queue; queue <= congestedQueue && (now >= c.queuedTo || queue <= drainedQueue) {
+	c.queue = queue
+	if queue <= congestedQueue && (now >= c.queuedTo || queue <= drainedQueue) {
 		return
 	}
 	if c.queuedTo == 0 || now > c.queuedTo+queueMemory {

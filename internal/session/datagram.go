@@ -176,7 +176,8 @@ func (s *Session) flowletPath(usable []*path, h rate.Haste) *path {
 	case failed || paused || q.flowlet.share.weight < poorWeight:
 		q.flowlet = s.pick(usable, rate.Urgent)
 	}
-	if q.flowletAt = s.now; q.flowlet == nil || !s.admits(h) {
+	q.flowletAt = s.now
+	if q.flowlet == nil || !s.admits(h) {
 		return nil
 	}
 	return q.flowlet
@@ -195,7 +196,8 @@ func (s *Session) addPieces(d *draft) {
 		d.bytes = p.frame(p.start, p.start+n).Append(d.bytes)
 		q.markSent(p.datagram)
 		d.carry(content{datagram: p.datagram, start: uint64(p.start), end: uint64(p.start + n)})
-		if q.shorten(p, n); p.start == p.end {
+		q.shorten(p, n)
+		if p.start == p.end {
 			q.pop(q.first())
 		} else { // what has left would be wasted without the rest
 			p.finishBy = s.now + partialLife
@@ -232,7 +234,8 @@ func (s *Session) pieceLost(p piece) {
 
 func (s *Session) pieceDelivered(p piece) {
 	if p.end-p.start < len(p.bytes) {
-		if p.delivered.Add(uint64(p.start), uint64(p.end)); p.delivered.Prefix() < uint64(len(p.bytes)) {
+		p.delivered.Add(uint64(p.start), uint64(p.end))
+		if p.delivered.Prefix() < uint64(len(p.bytes)) {
 			return
 		}
 	}

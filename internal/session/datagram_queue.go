@@ -52,7 +52,8 @@ func (q *datagramQueue) enter(id FlowID) *outflow {
 
 // leave undoes enter, and reports whether that was the flow's last.
 func (q *datagramQueue) leave(f *outflow) bool {
-	if f.unfinished--; f.unfinished == 0 {
+	f.unfinished--
+	if f.unfinished == 0 {
 		delete(q.flows, f.id)
 	}
 	return f.unfinished == 0

@@ -26,7 +26,8 @@ func (st *Stream) Taken(offset uint64) { st.taken.offset, st.taken.moved = offse
 // TellTaken is for an exit to call every few seconds, and reports whether there is something to send.
 // An upload that is delivered before the next call costs no frame.
 func (s *Session) TellTaken(now Time) (some bool) {
-	if s.now = now; !s.unprotected {
+	s.now = now
+	if !s.unprotected {
 		return false
 	}
 	for _, st := range s.sortedStreams() {
@@ -56,7 +57,8 @@ func (st *Stream) Headway() (n uint64, known bool) {
 // Finish tells the client that the destination's TCP has acknowledged every
 // byte of the upload, and its FIN. Only the exit calls it.
 func (st *Stream) Finish(now Time) {
-	if st.s.now = now; st.forgotten || st.cut != nil || st.finished || st.window.confirmed > st.in.Contiguous() {
+	st.s.now = now
+	if st.forgotten || st.cut != nil || st.finished || st.window.confirmed > st.in.Contiguous() {
 		return
 	}
 	st.finished = true

@@ -35,7 +35,8 @@ func (s *Session) measure(p *path, e *sentPacket, f *wire.Receipt) {
 	if !p.stamped(e) {
 		return
 	}
-	if s.measureCongestion(p); s.telling(p, e) {
+	s.measureCongestion(p)
+	if s.telling(p, e) {
 		s.measureDelay(p, e, f, rtt)
 	}
 	if !p.SelfPaced && !p.closed && s.align(p, dated{e.At, f.Arrival}) && !s.avoided(p) {
@@ -93,7 +94,8 @@ func (s *Session) measureDelay(p *path, e *sentPacket, f *wire.Receipt, rtt time
 			least, quickest = min(least, o.delay.Least()), min(quickest, o.delay.Smoothed)
 		}
 	}
-	if s.reviewLeader(p, rtt); u.control == s.control {
+	s.reviewLeader(p, rtt)
+	if u.control == s.control {
 		s.route.rtt = quickest
 	}
 	p.sender.measured(s, p, e, sample{rtt: rtt, step: p.delay.Queue - queue, least: least})

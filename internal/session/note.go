@@ -66,7 +66,8 @@ func (s *Session) NoteDelivered(kind NoteKind) bool {
 // YieldToNotes keeps streams and datagrams back, for a moment at most, so that the
 // exit's notes have the carrier to themselves. An exit goes on once they have arrived.
 func (s *Session) YieldToNotes(now Time, on bool) {
-	if s.yieldTo = 0; on {
+	s.yieldTo = 0
+	if on {
 		s.yieldTo = now + longestYield
 	}
 }

@@ -22,7 +22,8 @@ func (m *routeMeter) add(now Time, rtt time.Duration) (route time.Duration, ok b
 		m.least = min(m.least, rtt)
 		return 0, false
 	}
-	if m.spans++; float64((m.least - m.level).Abs()) > levelSpread*float64(m.level) {
+	m.spans++
+	if float64((m.least - m.level).Abs()) > levelSpread*float64(m.level) {
 		m.level, m.spans = m.least, 1
 	}
 	route, m.least, m.turnAt = min(m.level, m.least, rtt), rtt, now+levelSpan

@@ -59,7 +59,8 @@ func (pipeSender) measured(s *Session, p *path, e *sentPacket, m sample) {
 		s.measureProxied(p, e, m.rtt)
 	}
 	l, rtt, step := &p.pipe, m.rtt, m.step
-	if l.first = cmp.Or(l.first, rtt); l.least == 0 || rtt < l.least {
+	l.first = cmp.Or(l.first, rtt)
+	if l.least == 0 || rtt < l.least {
 		l.least = rtt
 	} else if l.window.Small() {
 		l.least = max(l.least, p.delay.Least()) // the delay is not of our making
@@ -101,7 +102,8 @@ func (pipeSender) arrived(s *Session, p *path, e *sentPacket) {
 	}
 	p.pipe.window.Delivered(s.now, e.At, int(e.size), span)
 	p.pipe.limit.Delivered(s.now, e.Stamp, int(e.size), p.pipe.window.Bytes(), s.budget(p))
-	if s.pipes.calm++; e.At < p.downAt || e.missing {
+	s.pipes.calm++
+	if e.At < p.downAt || e.missing {
 		s.noteStall() // one so long that the path was benched, and measured nothing
 	}
 	p.pipe.movedAt = s.now
@@ -109,7 +111,8 @@ func (pipeSender) arrived(s *Session, p *path, e *sentPacket) {
 	if e.asks {
 		p.pipe.late.Count(s.now-e.At > p.pipe.least+callDeadline+maxReceiptDelay, calmPackets)
 	}
-	if p.pipe.reorders = p.pipe.reorders || e.missing; p.pipe.reorders {
+	p.pipe.reorders = p.pipe.reorders || e.missing
+	if p.pipe.reorders {
 		s.pipes.overtaken.Count(e.missing, calmPackets)
 	}
 }

@@ -6,7 +6,8 @@ package session
 // A silence counts only while the path can be asked.
 func (s *Session) PausePath(now Time, id PathID, paused bool) {
 	p := s.path(id)
-	if s.now = now; p == nil || p.closed || p.paused == paused {
+	s.now = now
+	if p == nil || p.closed || p.paused == paused {
 		return
 	}
 	switch p.paused = paused; {

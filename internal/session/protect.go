@@ -362,8 +362,10 @@ func (s *Session) addRepair(d *draft) {
 	f.Bytes = b.encoder.Repair(b.repairsSent, out[:])
 	d.bytes, d.block, d.asks = f.Append(d.bytes), b, true
 	s.spendRepair(d, len(d.bytes)+overhead)
-	if b.repairsSent++; b.repairsSent%b.volley == 0 {
-		if b.repairAt += b.gap; b.backoff {
+	b.repairsSent++
+	if b.repairsSent%b.volley == 0 {
+		b.repairAt += b.gap
+		if b.backoff {
 			b.gap += b.gap * 3 / 10
 		}
 	}
@@ -393,7 +395,8 @@ func (b *block) holds(e *sentPacket) bool {
 }
 
 func (s *Session) symbolResolved(b *block, lost bool) {
-	if b.resolved++; lost {
+	b.resolved++
+	if lost {
 		b.lost++
 	}
 	s.reviewBlock(b)

@@ -40,7 +40,8 @@ func (r *ration) admit(now Time, size int) bool {
 // Ration turns rationing on or off, and with renew grants a new ration.
 func (s *Session) Ration(on, renew bool) {
 	r := &s.turns.ration
-	if r.on = on; renew || !on {
+	r.on = on
+	if renew || !on {
 		r.spent = 0
 	}
 }

@@ -62,7 +62,8 @@ func (s *Session) handleFlowClosed(flow FlowID) {
 	if closed.Contains(uint64(flow)) {
 		return
 	}
-	if closed.Add(uint64(flow), uint64(flow)+1); closed.Len() > maxClosedFlows {
+	closed.Add(uint64(flow), uint64(flow)+1)
+	if closed.Len() > maxClosedFlows {
 		closed.Remove(0, closed.First().End)
 	}
 	s.events.Push(Event{Kind: FlowClosed, Flow: flow})
@@ -97,7 +98,8 @@ func (s *Session) handlePiece(f wire.Datagram) error {
 	if uint64(len(p.bytes)) != f.Size || p.flow != f.Flow || p.arrived.Len() > maxHoles {
 		return nil
 	}
-	if s.activeAt = s.now; !p.arrived.Contains(f.Offset) && len(f.Bytes) > 0 {
+	s.activeAt = s.now
+	if !p.arrived.Contains(f.Offset) && len(f.Bytes) > 0 {
 		p.expires = s.now + partialLife
 	}
 	p.arrived.Add(f.Offset, f.Offset+uint64(copy(p.bytes[f.Offset:], f.Bytes)))

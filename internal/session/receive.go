@@ -49,7 +49,8 @@ func (s *Session) HandlePacket(now Time, id PathID, number uint64, packet []byte
 	for _, u := range s.uplinks {
 		u.throughBefore = u.throughAt
 	}
-	if p.bytesReceived += uint64(len(packet)); p.SelfPaced {
+	p.bytesReceived += uint64(len(packet))
+	if p.SelfPaced {
 		p.pipe.received.Add(s.now, len(packet))
 	}
 
@@ -117,7 +118,8 @@ func (s *Session) handleOuter(t wire.Type, r *wire.Reader, a *arrival) error {
 	switch t {
 	case wire.TypeReceipt:
 		// Each can cost a walk over a path's whole ledger.
-		if a.receipts++; a.receipts > maxPaths {
+		a.receipts++
+		if a.receipts > maxPaths {
 			return errManyReceipts
 		}
 		if f := r.Receipt(); r.Err() == nil {

@@ -235,8 +235,10 @@ func (s *Session) hurried() *path {
 // reads only some of its packets, and each that it does should let a stream move.
 func (s *Session) addRequests(d *draft) {
 	for _, st := range s.sortedStreams() {
-		if st.reviewStandstill(false); (st.waiting() || st.opening()) && st.request() {
-			if st.standstill.bytes = true; st.neededSize()+signalSize <= d.room() {
+		st.reviewStandstill(false)
+		if (st.waiting() || st.opening()) && st.request() {
+			st.standstill.bytes = true
+			if st.neededSize()+signalSize <= d.room() {
 				st.addNeeded(d)
 			}
 		}

@@ -178,7 +178,8 @@ func (st *Stream) deafen() {
 	st.cut.deaf = true
 	e.UpConfirmed, _ = st.out.Confirmed()
 	e.UpDelivered, e.DownDelivered = max(e.UpDelivered, e.UpConfirmed), st.in.Contiguous()
-	if st.in.Truncate(); st.s.config.Role == Exit {
+	st.in.Truncate()
+	if st.s.config.Role == Exit {
 		st.in.Discard()
 	}
 	if st.opened || st.s.config.Role == Client {
@@ -224,7 +225,8 @@ func (s *Session) handleReset(f wire.Reset) error {
 		if !c.stated && !c.final {
 			c.stated, c.size = true, f.Size
 			c.err.UpDelivered, c.err.UpExact = f.Delivered, f.Exact
-			if st.in.Owe(f.Size); !c.deaf && st.in.Contiguous() < f.Size {
+			st.in.Owe(f.Size)
+			if !c.deaf && st.in.Contiguous() < f.Size {
 				st.raiseWindow(true)
 			}
 		}

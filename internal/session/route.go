@@ -83,7 +83,8 @@ func (h *share) throttled(now Time) bool {
 // reviewShare compares p with its siblings, once a round trip.
 func (s *Session) reviewShare(p *path) {
 	h := &p.share
-	if h.seen = min(h.seen, p.delay.Queue); s.now < h.reviewAt {
+	h.seen = min(h.seen, p.delay.Queue)
+	if s.now < h.reviewAt {
 		return
 	}
 	round := max(s.rtt(), 20*time.Millisecond)

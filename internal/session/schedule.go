@@ -162,7 +162,8 @@ func (q *schedule) served(st *Stream, n int) {
 	if q.goesByUser() {
 		q.lastUser = p.user
 	}
-	if q.turn++; p.class > 0 {
+	q.turn++
+	if p.class > 0 {
 		q.ration.spend(st.s.now)
 	}
 	p.flight, p.sentAt = min(p.flight+float64(n), 4*classLimits[bulkClass-1]), st.s.now

@@ -63,7 +63,8 @@ func (s *Session) PollPacket(now Time, buf []byte) (Packet, bool) {
 	s.now, s.wakeAt = now, Never
 	d := draft{bytes: buf[:0], limit: MaxPacket - s.trim(), lane: noLane}
 	p := s.continueRun(&d)
-	if d.limit = MaxPacket; p == nil {
+	d.limit = MaxPacket
+	if p == nil {
 		usable := s.usable(s.route.usable[:0])
 		if len(usable) > 0 {
 			s.control = s.uplink(usable[0].uplink).control
@@ -166,10 +167,12 @@ func (s *Session) draftPayload(d *draft, usable []*path) *path {
 	}
 	s.blocks.on, s.turns.ordered = s.protecting(usable), usable[0].SelfPaced
 	s.turns.steered = usable[0].steered() || steeredMajority(usable)
-	if s.reviewProxied(); s.turns.proxied {
+	s.reviewProxied()
+	if s.turns.proxied {
 		return s.draftProxied(d, usable)
 	}
-	if s.turns.crawling = s.pace() < crawl; s.turns.ordered {
+	s.turns.crawling = s.pace() < crawl
+	if s.turns.ordered {
 		s.reviewBacklog(usable)
 	}
 	next := s.turns.peek()
@@ -259,7 +262,8 @@ func (s *Session) draftPayload(d *draft, usable []*path) *path {
 		s.addDate(d)
 	}
 	d.limit = MaxPacket
-	if s.addHint(d, s.couple(d, p)|s.pathHints(p)); bulk {
+	s.addHint(d, s.couple(d, p)|s.pathHints(p))
+	if bulk {
 		s.chargeRun(d)
 		return p
 	}

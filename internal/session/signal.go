@@ -120,7 +120,8 @@ func (s *Session) addSignals(d *draft, q *ring.Queue[*signal]) {
 // addLazySignals adds the lazy signals to a packet on p, if they are due within that time.
 func (s *Session) addLazySignals(d *draft, p *path, within time.Duration) {
 	if g := &s.signals; p.health.Delivering() && s.now >= g.lazyAt-within {
-		if s.addSignals(d, &g.lazy); !pending(&g.lazy) {
+		s.addSignals(d, &g.lazy)
+		if !pending(&g.lazy) {
 			g.lazyAt = Never
 		}
 	}

@@ -30,7 +30,8 @@ type spells struct {
 func (m *spells) add(now Time, trip time.Duration) {
 	// One sample does not speak for the whole of a pause before it.
 	step := min(now-m.at, trip)
-	if m.at = now; step <= 0 {
+	m.at = now
+	if step <= 0 {
 		return
 	}
 	m.usual.Add(trip.Seconds(), step.Seconds(), usualMemory)

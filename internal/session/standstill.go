@@ -115,7 +115,8 @@ func (st *Stream) backoff() time.Duration {
 
 // tried notes that the stream is part of this round.
 func (st *Stream) tried() {
-	if st.reinjectedAt = st.s.now; st.standstill.bytes {
+	st.reinjectedAt = st.s.now
+	if st.standstill.bytes {
 		st.standstill.tries++
 		st.s.reinjections.hurryTo = st.s.now + hurryFor
 	}

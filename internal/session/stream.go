@@ -171,7 +171,8 @@ func (st *Stream) Write(now Time, p []byte) (int, error) {
 
 // CloseWrite ends the stream's outgoing half, after the bytes written.
 func (st *Stream) CloseWrite(now Time) {
-	if st.s.now = now; st.cut != nil || st.out.Ended() {
+	st.s.now = now
+	if st.cut != nil || st.out.Ended() {
 		return
 	}
 	st.out.End()
@@ -200,7 +201,8 @@ func (st *Stream) Read(now Time, p []byte) (int, error) {
 		return 0, nil
 	}
 	if s.config.ReadLimit > 0 {
-		if st.awaitTurn(); st.paid == 0 {
+		st.awaitTurn()
+		if st.paid == 0 {
 			st.wantsData = true
 			return 0, nil
 		}

@@ -180,7 +180,8 @@ func (st *Stream) repayDeposit() {
 
 // review forgets a stream once neither end can need anything more of it.
 func (st *Stream) review() {
-	if st.refuseUnread(); st.forgotten {
+	st.refuseUnread()
+	if st.forgotten {
 		return
 	}
 	if st.cut != nil {

@@ -10,7 +10,8 @@ const keptWhole = 128
 
 // SetUnprotected says whether the session is without a standby. Restart clears it.
 func (s *Session) SetUnprotected(now Time, unprotected bool) {
-	if s.now = now; s.unprotected == unprotected {
+	s.now = now
+	if s.unprotected == unprotected {
 		return
 	}
 	s.unprotected = unprotected

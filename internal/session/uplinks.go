@@ -86,7 +86,8 @@ func (s *Session) tellUplink(p *path) {
 		return
 	}
 	p.told, p.placed.kind, p.placed.path = true, uplinkSignal, p
-	if s.raise(&p.placed); p.retired {
+	s.raise(&p.placed)
+	if p.retired {
 		s.raise(&p.verdict)
 	}
 }

@@ -87,7 +87,8 @@ func (st *Stream) tuneWindow(n int) {
 	if st.s.now >= w.roundEnd {
 		w.roundEnd, w.arrived = st.s.now+max(st.s.rtt(), leastWindowRound), 0
 	}
-	if w.arrived += n; st.in.Consumed() > 0 && st.in.Readable() < w.size/4 {
+	w.arrived += n
+	if st.in.Consumed() > 0 && st.in.Readable() < w.size/4 {
 		w.size = min(max(w.size, windowRounds*w.arrived), maxWindow)
 	}
 }
@@ -122,7 +123,8 @@ func (st *Stream) raiseWindow(pressing bool) {
 // standby holds, offset bytes, and with end their FIN too. Only the exit calls
 // it: the client confirms bytes as they arrive in order.
 func (st *Stream) Confirm(now Time, offset uint64, end bool) {
-	if st.s.now = now; offset > st.in.Consumed() {
+	st.s.now = now
+	if offset > st.in.Consumed() {
 		panic("session: confirm of bytes that were never read")
 	}
 	if !st.forgotten && st.cut == nil {
@@ -142,7 +144,8 @@ func (st *Stream) confirm(offset uint64, end bool) {
 
 func (st *Stream) offer() uint64 {
 	st.window.offered = st.in.Credit(st.window.size)
-	if st.in.Offer(st.window.offered); st.cut != nil {
+	st.in.Offer(st.window.offered)
+	if st.cut != nil {
 		st.wakeWriter() // see writeErr
 	}
 	return st.window.offered

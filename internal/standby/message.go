@@ -121,7 +121,8 @@ func ParseMessage(p []byte) (m Message, err error) {
 	m.Remaining = time.Duration(remaining) * time.Millisecond
 	words := s[:gone*8]
 	if s = s[len(words):]; gone > 0 && m.Kind.carriesMandate() {
-		if m.Mandate, err = join.ParseMandate(words); err != nil {
+		m.Mandate, err = join.ParseMandate(words)
+		if err != nil {
 			return Message{}, errMalformed
 		}
 	} else {
@@ -129,7 +130,8 @@ func ParseMessage(p []byte) (m Message, err error) {
 			m.Gone = append(m.Gone, binary.BigEndian.Uint64(stream))
 		}
 	}
-	if m.Streams, err = join.ParseFinals(s); err != nil || len(m.Streams)+len(m.Gone) > maxStreams {
+	m.Streams, err = join.ParseFinals(s)
+	if err != nil || len(m.Streams)+len(m.Gone) > maxStreams {
 		return Message{}, errMalformed
 	}
 	return m, nil

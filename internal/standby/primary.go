@@ -88,7 +88,8 @@ func (l *Ledger) Choose(self Self, peers []Peer) {
 	} else if current.Link != f.standby.Link || current.Boot != f.standby.Boot {
 		l.relink(current)
 	}
-	if f.better = best; best.ID == f.standby.ID {
+	f.better = best
+	if best.ID == f.standby.ID {
 		f.better = Peer{}
 	}
 }
@@ -154,7 +155,8 @@ func (l *Ledger) Rebalance() {
 // move ends what Rebalance began, once it may.
 func (l *Ledger) move() {
 	if f := l.feed; f.moving && !f.pledge.binding {
-		if f.moving = false; l.Misplaced() {
+		f.moving = false
+		if l.Misplaced() {
 			l.beginGeneration(f.better)
 			f.better = Peer{}
 		}
@@ -246,7 +248,8 @@ func (l *Ledger) Poll(now Time) (to uint16, m Message, ok bool) {
 	if f == nil || l.mandate == nil {
 		return 0, m, false
 	}
-	if l.move(); f.fenceDue {
+	l.move()
+	if f.fenceDue {
 		f.fenceDue = false
 		return f.deposed.ID, l.Fence(), true
 	}

@@ -42,7 +42,8 @@ func (t *table) raiseAll(finals []join.Final) {
 func (t *table) remove(stream uint64) bool {
 	i, ok := t.find(stream)
 	if ok {
-		if *t = slices.Delete(*t, i, i+1); len(*t) == 0 {
+		*t = slices.Delete(*t, i, i+1)
+		if len(*t) == 0 {
 			*t = nil
 		}
 	}

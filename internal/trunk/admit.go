@@ -62,7 +62,8 @@ func (l *Listener) admit() {
 		case job := <-l.jobs:
 			job()
 		case due := <-ticker.C:
-			if l.lateFor = max(l.lateFor-1, 0); time.Since(due) > lateSweep {
+			l.lateFor = max(l.lateFor-1, 0)
+			if time.Since(due) > lateSweep {
 				l.lateFor = goneSeconds
 			}
 			l.sweep()
@@ -77,7 +78,8 @@ func (l *Listener) admit() {
 func (l *Listener) welcome(h *hello) (_ []byte, ok bool) {
 	for _, c := range l.channels {
 		if c.addr == h.from && bytes.Equal(c.hello, h.data) {
-			if c.greeted = true; !c.confirmed.Load() {
+			c.greeted = true
+			if !c.confirmed.Load() {
 				c.silence = 0 // so that this Welcome does not outlive its channel
 			}
 			return c.welcome, true
@@ -92,7 +94,8 @@ func (l *Listener) welcome(h *hello) (_ []byte, ok bool) {
 	if err != nil || l.cfg.Retired(ch.peer) {
 		return nil, false
 	}
-	if ch.conn, ch.addr = h.conn, h.from; l.hasConflictingID(ch) {
+	ch.conn, ch.addr = h.conn, h.from
+	if l.hasConflictingID(ch) {
 		return nil, false
 	}
 
@@ -111,7 +114,8 @@ func (l *Listener) makeRoomLocked(relay uint16) {
 	spares, current := 0, (*l.current.Load())[relay]
 	for _, c := range l.channels {
 		if c.peer == relay && c != current {
-			if spares++; oldest == nil || c.serial < oldest.serial {
+			spares++
+			if oldest == nil || c.serial < oldest.serial {
 				oldest = c
 			}
 		}
@@ -179,7 +183,8 @@ func (l *Listener) sweep() {
 			failing[c.peer] = true // it does not get the answers to its Hellos
 		}
 		c.greeted = false
-		if c.silence++; c.heard.Swap(false) {
+		c.silence++
+		if c.heard.Swap(false) {
 			c.silence = 0
 			l.fallBack(c)
 		}
@@ -235,12 +240,14 @@ func (l *Listener) reviewIsolation(failing map[uint16]bool) {
 		}
 	}
 	calledRoll, doubted := l.callsRoll, l.cfg.Doubted != nil && l.cfg.Doubted()
-	if l.callsRoll = (doubted || len(failing) > isolationOdds*busy || len(failing) >= partitionSize) && !l.behind(); l.callsRoll {
+	l.callsRoll = (doubted || len(failing) > isolationOdds*busy || len(failing) >= partitionSize) && !l.behind()
+	if l.callsRoll {
 		for _, c := range idle {
 			c.signal(kindUnheard, 0)
 		}
 	}
-	if slices.Sort(working); !calledRoll || !l.callsRoll || len(failing) == 0 {
+	slices.Sort(working)
+	if !calledRoll || !l.callsRoll || len(failing) == 0 {
 		working = nil
 	}
 	l.ways.Store(&working)

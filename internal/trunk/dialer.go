@@ -67,7 +67,8 @@ type Dialer struct {
 
 // NewDialer returns a Dialer with no exits yet.
 func NewDialer(cfg DialConfig) (*Dialer, error) {
-	if cfg.Source = cfg.Source.Unmap(); cfg.Source.IsUnspecified() {
+	cfg.Source = cfg.Source.Unmap()
+	if cfg.Source.IsUnspecified() {
 		cfg.Source = netip.Addr{}
 	}
 	if cfg.Label == nil {

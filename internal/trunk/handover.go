@@ -82,7 +82,8 @@ func (l *Listener) Inherit(channels []Channel) {
 		for i, state := range channels {
 			l.serial++
 			c := &accepted{channel: state.on(l.conns[i%len(l.conns)]), serial: l.serial}
-			if l.channels[c.index] = c; state.Current {
+			l.channels[c.index] = c
+			if state.Current {
 				c.confirmed.Store(true)
 				l.useLocked(c)
 			}
@@ -127,7 +128,8 @@ func (d *Dialer) Inherit(channels []Channel) {
 			continue
 		}
 		l.current.Store(state.on(conn))
-		if l.watch.established(rand.IntN(rekeyAfter / 2)); !state.Up {
+		l.watch.established(rand.IntN(rekeyAfter / 2))
+		if !state.Up {
 			l.watch.waiting = deadAfter + 1
 		}
 		l.up.Store(state.Up)

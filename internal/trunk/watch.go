@@ -67,8 +67,10 @@ func (w *watch) step(sent, heard bool) (ping, hello bool) {
 	if w.waiting > forgetAfter {
 		w.keyed = false
 	}
-	if w.helloIn--; w.helloIn <= 0 && (!w.keyed || w.doubts() || w.age > rekeyAfter) {
-		if hello, w.helloIn = true, maxHelloGap; w.wanted {
+	w.helloIn--
+	if w.helloIn <= 0 && (!w.keyed || w.doubts() || w.age > rekeyAfter) {
+		hello, w.helloIn = true, maxHelloGap
+		if w.wanted {
 			w.helloIn = min(minHelloGap+w.quiet/50, maxHelloGap)
 		}
 	}

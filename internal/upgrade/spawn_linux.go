@@ -50,7 +50,8 @@ func (p *Process) inherit() error {
 		return os.NewFile(uintptr(fd), "inherited")
 	}
 	var err error
-	if p.predecessor, err = linkOn(file(fdLink)); err != nil {
+	p.predecessor, err = linkOn(file(fdLink))
+	if err != nil {
 		return fmt.Errorf("%s is set, but no node started this process: %w", inheritVar, err)
 	}
 	var b bequest

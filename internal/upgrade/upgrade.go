@@ -218,7 +218,8 @@ func (p *Process) Serve(n Node) error {
 		return p.takeOver()
 	}
 	var err error
-	if p.control, err = listen(p.cfg.StateDir); err != nil {
+	p.control, err = listen(p.cfg.StateDir)
+	if err != nil {
 		if !errors.Is(err, errors.ErrUnsupported) {
 			p.cfg.Log.Warn("this node cannot be upgraded without a restart", "error", err)
 		}

@@ -56,7 +56,8 @@ func ParsePass(authority fleet.PublicKey, p []byte) (pass Pass, err error) {
 	if len(p) < keySize+ticketSize {
 		return Pass{}, advice.ErrMalformed
 	}
-	if pass.key, err = hpke.DHKEM(ecdh.X25519()).NewPublicKey(p[:keySize]); err != nil {
+	pass.key, err = hpke.DHKEM(ecdh.X25519()).NewPublicKey(p[:keySize])
+	if err != nil {
 		return Pass{}, err
 	}
 	pass.ticket = slices.Clone(p[keySize:][:ticketSize])

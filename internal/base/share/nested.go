@@ -81,7 +81,8 @@ func (n *Nested[G, H, V]) removeLocked(v V) bool {
 		return false
 	}
 	delete(n.groupOf, v)
-	if g.table.Remove(v); n.addLocked(g.id, -1).held == 0 {
+	g.table.Remove(v)
+	if n.addLocked(g.id, -1).held == 0 {
 		delete(n.groups, g.id)
 		n.turns.Remove(g.turn)
 	}

@@ -99,7 +99,8 @@ func (t *tally[H]) Report() Report {
 	defer t.mu.Unlock()
 	r := Report{Table: t.name, Used: t.used, Limit: t.limit, Drops: t.drops}
 	if len(t.bySize) > 0 {
-		if r.Held = t.bySize[0].held; r.Held >= t.limit/8 {
+		r.Held = t.bySize[0].held
+		if r.Held >= t.limit/8 {
 			r.Largest = fmt.Sprint(t.bySize[0].id)
 		}
 	}

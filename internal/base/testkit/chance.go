@@ -33,7 +33,8 @@ type Odds struct{ Known, Worse float64 }
 // That is Wald's sequential test. It fails three deals in five at the worse share, more above it, and one in 500 at most by chance.
 func (o Odds) Judge(t testing.TB, what string, happened, runs int, again func(run uint64) bool) {
 	t.Helper()
-	if Rarely(t, what, happened, runs, o.Known); !IsLong() || o.Known == 0 {
+	Rarely(t, what, happened, runs, o.Known)
+	if !IsLong() || o.Known == 0 {
 		return
 	}
 	for ; !t.Failed(); runs++ {

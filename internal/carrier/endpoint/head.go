@@ -38,7 +38,8 @@ type host struct {
 
 // Lead takes on an older process's carriers as if they were this server's.
 func (s *Server) Lead(older *upgrade.Link) upgrade.Older {
-	if s.guests.hosts.Add(1); s.quic != nil {
+	s.guests.hosts.Add(1)
+	if s.quic != nil {
 		s.quic.Divert(s.guests.divert)
 	}
 	h := &host{s, older}

@@ -109,7 +109,8 @@ func (s *Server) Follow(head *upgrade.Link) upgrade.Handler {
 		s.web.EndKeepAlives() // so that a proxy sends its next requests to the head
 		go s.finishHandshakes()
 	}
-	if s.yieldCarriers(); s.quic != nil && time.Since(s.yielded) < quic.HandshakeTime {
+	s.yieldCarriers()
+	if s.quic != nil && time.Since(s.yielded) < quic.HandshakeTime {
 		head.SendJSON(kindCallers, s.quic.Callers())
 	}
 	j.mu.Lock()

@@ -136,7 +136,8 @@ func (s *Seen) putLocked(n Nonce) bool {
 	if _, repeat := s.nonces.Get(n); repeat {
 		return false
 	}
-	if s.nonces.Put(n, struct{}{}, remembered); s.path != "" {
+	s.nonces.Put(n, struct{}{}, remembered)
+	if s.path != "" {
 		s.unwritten = append(s.unwritten[max(0, len(s.unwritten)-remembered*nonceSize):], n[:]...)
 	}
 	return true
@@ -155,7 +156,8 @@ func (s *Seen) write() {
 	s.unwritten = nil
 	s.mu.Unlock()
 	err := appendNonces(path, nonces)
-	if s.mu.Lock(); err != nil {
+	s.mu.Lock()
+	if err != nil {
 		s.unwritten = append(nonces, s.unwritten...)
 	}
 }

@@ -31,7 +31,8 @@ func cutAck(frames []byte) (a ack, rest []byte, ok bool) {
 	a.delay = next()
 	for more := next(); ok; more-- {
 		least := most - next()
-		if a.ranges = append(a.ranges, ackRange{least, most}); more == 0 {
+		a.ranges = append(a.ranges, ackRange{least, most})
+		if more == 0 {
 			break
 		}
 		most = least - next() - 2

@@ -107,7 +107,8 @@ func (c *conn) read() {
 	if err := c.socket.Serve(c.receive); err != nil {
 		c.end(err)
 	}
-	if <-c.dialled; c.handler != nil {
+	<-c.dialled
+	if c.handler != nil {
 		c.handler.Ended(context.Cause(c.alive))
 	}
 }
@@ -127,7 +128,8 @@ func (c *conn) receive(packets []udpio.Packet) {
 	}
 	if len(msgs) > 0 {
 		c.poller.received(msgs)
-		if <-c.dialled; c.handler != nil {
+		<-c.dialled
+		if c.handler != nil {
 			c.handler.Received(msgs)
 		}
 		clear(msgs) // or they would keep the socket's pooled buffer alive

@@ -166,7 +166,8 @@ func (fs *flights) missing(door *login.Door, packet udpio.Packet) (datagrams [][
 	if !ok {
 		return nil, false
 	}
-	if f.nacks++; f.nacks > maxNacks {
+	f.nacks++
+	if f.nacks > maxNacks {
 		return nil, true
 	}
 	came := func(d []byte) bool { return d != nil && slices.Contains(arrived, markOf(d)) }

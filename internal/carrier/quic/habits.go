@@ -35,7 +35,8 @@ type siteHabits struct {
 
 // before returns the size of a blank to send before m on a carrier of that age, or 0.
 func (h *siteHabits) before(m carrier.Message, age time.Duration) int {
-	if h.bytes += len(m.Payload); h.bytes < allowance && age < unhurried {
+	h.bytes += len(m.Payload)
+	if h.bytes < allowance && age < unhurried {
 		return 0
 	}
 	switch h.messages++; {

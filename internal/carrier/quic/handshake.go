@@ -182,7 +182,8 @@ func (h *handshake) repeatHello(ctx context.Context) {
 		if wait = jitter(quiet) - time.Since(h.lastSent); wait <= 0 && h.holdsBack() {
 			wait = maxQuiet / 16
 		} else if wait <= 0 {
-			if h.writeHello(); patient && !h.options.Lean {
+			h.writeHello()
+			if patient && !h.options.Lean {
 				h.writeHello() // for the repeats that it leaves out
 			}
 			wait = quiet * 3 / 4
@@ -383,7 +384,8 @@ func (h *handshake) send(datagram []byte, _ netip.AddrPort) {
 		}
 		if len(short) >= leastRequest {
 			h.flush()
-			if h.request = bytes.Clone(short); h.lossy && !h.options.Lean {
+			h.request = bytes.Clone(short)
+			if h.lossy && !h.options.Lean {
 				h.writeLastFlight()
 			}
 			notify(h.sentRequest)

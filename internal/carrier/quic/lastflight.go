@@ -18,7 +18,8 @@ const leastSettings, settingsSpread = 66, 10
 // no request follows, and the acknowledgements must not wait for one. It needs h.mu.
 func (h *handshake) gather(datagram []byte) {
 	h.lastSent = time.Now()
-	if h.gathered = append(h.gathered, slices.Clone(datagram)); len(h.gathered) == 1 {
+	h.gathered = append(h.gathered, slices.Clone(datagram))
+	if len(h.gathered) == 1 {
 		time.AfterFunc(minRepeatGap, func() {
 			h.mu.Lock()
 			defer h.mu.Unlock()
@@ -43,7 +44,8 @@ func (h *handshake) flush() {
 		}
 		return bare
 	})
-	if h.gathered = nil; initialAck != nil {
+	h.gathered = nil
+	if initialAck != nil {
 		h.write(slices.Concat(initialAck, open))
 		open = nil
 	}

@@ -86,7 +86,8 @@ func (l *lobby) claim(packet udpio.Packet) *peer {
 		delete(l.guests, packet.From)
 	}
 	from, _ := l.callers.Get(packet.From)
-	if from.heard = time.Now(); opens {
+	from.heard = time.Now()
+	if opens {
 		from.lossy = from.lossy && from.firstID == string(firstID)
 		from.firstID, from.browser = string(firstID), len(packet.Data) >= browserDatagram
 	}
@@ -96,7 +97,8 @@ func (l *lobby) claim(packet udpio.Packet) *peer {
 		kept := &udpio.Packet{From: packet.From, Data: bytes.Clone(packet.Data)}
 		l.early[kept.From] = append(l.early[kept.From], kept)
 		if old, evicted := l.recent.Add(share.Source(kept.From.Addr()), kept); evicted {
-			if l.early[old.From] = slices.Delete(l.early[old.From], 0, 1); len(l.early[old.From]) == 0 {
+			l.early[old.From] = slices.Delete(l.early[old.From], 0, 1)
+			if len(l.early[old.From]) == 0 {
 				delete(l.early, old.From)
 			}
 		}

@@ -94,7 +94,8 @@ func (p *peer) add(batch *udpio.Batch, m carrier.Message, r ration) {
 		return
 	}
 	if mv := p.move.Load(); mv != nil && m.Type != carrier.Moved && time.Since(p.accepted) < carrier.Youth {
-		if p.add(batch, mv.notice(to), r); m.Type == carrier.Pong {
+		p.add(batch, mv.notice(to), r)
+		if m.Type == carrier.Pong {
 			return
 		}
 	}

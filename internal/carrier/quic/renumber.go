@@ -110,7 +110,8 @@ func (r *renumberer) renumber(packet []byte, size int) []byte {
 		return slices.Clip(packet)
 	}
 	s, original := r.spaceOf(packet), p.number
-	if p.number = s.take(original); s.originals == nil {
+	p.number = s.take(original)
+	if s.originals == nil {
 		s.originals = map[uint64]uint64{}
 	}
 	s.originals[p.number] = original

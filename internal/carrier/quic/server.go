@@ -100,12 +100,14 @@ func (s *Server) TakeOver(r *http.Request) bool {
 	now, addr := time.Now(), addrPort(qc.RemoteAddr())
 	p := newPeer(id, key, s.padding, addr, now)
 	if from := s.lobby.caller(addr); s.padding > 0 && from.browser {
-		if p.opening = drawResponses(); from.lossy {
+		p.opening = drawResponses()
+		if from.lossy {
 			p.opening.expectLoss()
 		}
 		p.dressing.Store(true)
 	}
-	if p.accepted = now; !s.register(p) {
+	p.accepted = now
+	if !s.register(p) {
 		s.door.Leave(id)
 		return false
 	}
@@ -327,7 +329,8 @@ func (s *Server) sweep(now time.Time) {
 	s.flights.expire(now, s.lobby.muted)
 	full := s.door.Full()
 	for _, p := range s.removeIf(func(p *peer) bool {
-		if s.ration.renew(p); p.heard.Swap(false) {
+		s.ration.renew(p)
+		if p.heard.Swap(false) {
 			p.expires = now.Add(carrier.IdleTimeout)
 		}
 		return now.After(p.expires) || full && p.bound && p.expires.Sub(now) < carrier.IdleTimeout-carrier.CrowdedTimeout

@@ -57,13 +57,15 @@ func Dial(ctx context.Context, t carrier.Target, o carrier.Options, h carrier.Ha
 	defer abort(nil)
 	c := &conn{stream: newStream(newSocket(tcp, clientWindow), t.Padding, clientPools)}
 	c.governor.seed, c.siblings = clientSeed, o.Siblings
-	if c.mostEarly.Store(earlyProbes); o.Lean {
+	c.mostEarly.Store(earlyProbes)
+	if o.Lean {
 		c.mostEarly.Store(leanProbes)
 	}
 	keep := context.AfterFunc(ctx, func() { tcp.Close() })
 	settle := narrowPaths.watch(c.socket.raw, abort)
 	err = c.open(t, o, began)
-	if settle(err == nil); !keep() {
+	settle(err == nil)
+	if !keep() {
 		err = context.Cause(ctx)
 	}
 	if err != nil {
@@ -146,7 +148,8 @@ func (c *conn) upgrade(secure *utls.UConn, exact *recordReader, t carrier.Target
 		dialer.Subprotocols = []string{keys.name()}
 	}
 	header, _ := login.Header(t)
-	if c.varies = !o.Lean; !o.Lean {
+	c.varies = !o.Lean
+	if !o.Lean {
 		login.AsWebSocket(header, t)
 		login.AddSiteCookies(header, t)
 	}

@@ -66,17 +66,20 @@ func (g *governor) tcpCanFill() bool { return g.lasting.Value < rate.HopelessLos
 // measureTheirs dips for one round trip, along with the session's other carriers, and takes the result.
 func (g *governor) measureTheirs(now time.Duration) {
 	c := &g.competition
-	if g.dipping = g.dipping && now < g.dipTo; c.before == 0 {
+	g.dipping = g.dipping && now < g.dipTo
+	if c.before == 0 {
 		if at, ok := g.dipDue(now, g.last.rtt, 1); ok {
 			c.before, c.lowest, c.floor = max(g.last.rtt, g.lastLap.rtt), g.last.rtt, g.last.minRTT
 			g.dip(at, c.before)
-			if g.dipping = g.heavy(); g.dipping && !g.lastLap.held { // short flights only watch
+			g.dipping = g.heavy()
+			if g.dipping && !g.lastLap.held { // short flights only watch
 				g.window = min(g.window, max(g.lastLap.flight, g.window/2))
 			}
 		}
 		return
 	}
-	if c.lowest = min(c.lowest, g.last.rtt); now < g.dipAt+c.before*9/4 {
+	c.lowest = min(c.lowest, g.last.rtt)
+	if now < g.dipAt+c.before*9/4 {
 		return
 	}
 	share := min((1-c.lowest.Seconds()/c.before.Seconds())/(1-dipShare), 1)
@@ -92,7 +95,8 @@ func (g *governor) measureTheirs(now time.Duration) {
 	} else {
 		c.trust = min(c.trust+1, mostTrust)
 	}
-	if c.lastLowest = c.lowest; c.trust < 0 {
+	c.lastLowest = c.lowest
+	if c.trust < 0 {
 		g.stopCompeting()
 	}
 }
@@ -102,10 +106,12 @@ func (g *governor) compete(l lap) {
 	c := &g.competition
 	c.laps, c.theirs = c.laps+1, min(c.theirs, l.rtt)
 	c.low, c.high = min(c.low, l.rtt), max(c.high, l.rtt)
-	if g.busy = max(g.busy-2, 0); l.held {
+	g.busy = max(g.busy-2, 0)
+	if l.held {
 		g.busy = min(g.busy+4, 2*bulkRounds)
 	}
-	if c.empty++; l.rtt > g.last.minRTT+targetQueue+g.jitterDelay() {
+	c.empty++
+	if l.rtt > g.last.minRTT+targetQueue+g.jitterDelay() {
 		c.empty = 0
 	}
 	room := max(ceilingGain*c.theirs.Seconds(), (g.last.minRTT+standingQueue).Seconds()) / l.rtt.Seconds()

@@ -34,7 +34,8 @@ func (m *swingMeter) add(now time.Duration, t tally, minRTT, grain time.Duration
 		m.rounds = min(max(m.rounds+1, swingRounds/2), swingRounds)
 		m.mean += (min(max((t.rtt-m.rtt).Abs()-grain, 0), maxSwingStep) - m.mean) / time.Duration(m.rounds)
 	}
-	if m.rtt, m.endsAt = t.rtt, now; t.rtt-minRTT < targetQueue {
+	m.rtt, m.endsAt = t.rtt, now
+	if t.rtt-minRTT < targetQueue {
 		m.emptyAt = now
 	}
 }

@@ -248,12 +248,14 @@ func (g *governor) observe(now time.Duration, r reading) {
 		t.rtt = min(cmp.Or(t.rtt, r.rtt), r.rtt)
 	}
 	if now-t.since >= g.roundTrip()+g.queue(t.rtt)/2 {
-		if t.lost = max(t.lost, 0); t.lost+t.delivered > 0 && !g.competition.on {
+		t.lost = max(t.lost, 0)
+		if t.lost+t.delivered > 0 && !g.competition.on {
 			g.endRound(now, *t)
 		}
 		*t = tally{since: now}
 	}
-	if g.watchOthers(now); !g.competition.on && (g.bulk() && !g.drainsByItself(now) || g.policed && g.busy > 0) {
+	g.watchOthers(now)
+	if !g.competition.on && (g.bulk() && !g.drainsByItself(now) || g.policed && g.busy > 0) {
 		// A queue is ours if the last dip took it away, and we have not yielded much since.
 		queues := now < g.queuesTo
 		g.dipIfDue(now, g.roundTrip(), queues, queues && g.foreign < targetQueue/2 && g.window > g.dipWindow/2)
@@ -268,7 +270,8 @@ func (g *governor) endRound(now time.Duration, t tally) {
 	used := float64(t.spent) / (g.pace * (now - t.since).Seconds())
 	segments := g.window / float64(g.last.segment)
 	// Too little to cause loss, or no more than anyone starts with. Losses come to light a round late.
-	if g.light++; (t.held || used > 1.0/3 || g.busy > 0 || float64(g.last.inFlight) > g.window/3) && (g.tooMuch > 0 || segments > 2*firstWindow) {
+	g.light++
+	if (t.held || used > 1.0/3 || g.busy > 0 || float64(g.last.inFlight) > g.window/3) && (g.tooMuch > 0 || segments > 2*firstWindow) {
 		g.light = 0
 	}
 	g.watchDelay(t.rtt-g.last.minRTT, g.inDip(t, g.roundTrip()))
@@ -278,7 +281,8 @@ func (g *governor) endRound(now time.Duration, t tally) {
 	g.lossy = g.loss.Value > lossyAbove || g.lossy && g.loss.Value > lossyUntil
 
 	full, queue := t.held && used > 0.5, g.queue(t.rtt)
-	if g.busy = max(g.busy-1, 0); full || t.held && used > 1.0/3 && segments > 2*firstWindow {
+	g.busy = max(g.busy-1, 0)
+	if full || t.held && used > 1.0/3 && segments > 2*firstWindow {
 		g.busy = min(g.busy+2, 2*bulkRounds)
 	}
 	// A burst of short flights must not be slowed for what a long transfer needs to know.
@@ -295,12 +299,14 @@ func (g *governor) endRound(now time.Duration, t tally) {
 	}
 	target := max(targetQueue, targetQueue*3/4+g.sendTime(targetSegments)-g.foreign) + min(g.jitter(), g.foreign/2)
 	target += cushion
-	if g.queued++; queue <= (target-cushion)*3/4 {
+	g.queued++
+	if queue <= (target-cushion)*3/4 {
 		g.queued = 0
 	} else if !g.policed || g.queued >= lastingQueue {
 		g.sawQueue(now, g.roundTrip())
 	}
-	if g.dipWindow = max(g.dipWindow, g.window); queue > target && bulk && !flooding && !g.drainsByItself(now) && (g.window < g.dipWindow/2 || g.dipTo == 0) {
+	g.dipWindow = max(g.dipWindow, g.window)
+	if queue > target && bulk && !flooding && !g.drainsByItself(now) && (g.window < g.dipWindow/2 || g.dipTo == 0) {
 		g.dip(now, shortDipRounds*(g.roundTrip()+queue)) // we may be yielding in vain
 	}
 	if full && g.dipTo == 0 && g.worse >= lastingLoss-1 && g.loss.Value > g.background.Value+firstCalm {
@@ -344,7 +350,8 @@ func (g *governor) steer(now time.Duration, t tally, target time.Duration, varie
 // watchDelay takes a round's delay above the least.
 func (g *governor) watchDelay(excess time.Duration, inDip bool) {
 	g.noise += ((excess - g.lastExcess).Abs() - g.noise) / 8
-	if g.lastExcess = excess; !g.dipping {
+	g.lastExcess = excess
+	if !g.dipping {
 		g.beforeDip += (excess - g.beforeDip) / 2
 	}
 	switch {

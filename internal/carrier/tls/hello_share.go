@@ -42,7 +42,8 @@ func (w *shareWatch) keepP256(c *utls.UConn) error {
 func (w *shareWatch) Read(p []byte) (int, error) {
 	n, err := w.Conn.Read(p)
 	if w.chosen != nil && len(w.read) < maxP256Hello {
-		if w.read = append(w.read, p[:min(n, maxP256Hello-len(w.read))]...); bytes.Contains(w.read, p256Share) {
+		w.read = append(w.read, p[:min(n, maxP256Hello-len(w.read))]...)
+		if bytes.Contains(w.read, p256Share) {
 			w.chosen()
 			w.chosen = nil
 		}

@@ -63,7 +63,8 @@ func (m *lossMeter) fading(now time.Duration) bool {
 // A fade is a run of losses that lasts, and is too long for chance. A policer
 // always lets some through.
 func (m *lossMeter) watchRuns(now, gap time.Duration, lost, delivered int) {
-	if m.run += max(lost, 0); delivered == 0 {
+	m.run += max(lost, 0)
+	if delivered == 0 {
 		return
 	}
 	if gap >= fadeTime {
@@ -100,7 +101,8 @@ func (m *lossMeter) count(now time.Duration, t tally, rtt time.Duration, light b
 	}
 	m.loss.Add(t.lost/sent, sent, lossMemory)
 	m.lasting.Add(t.lost/sent, sent, 8*lossMemory)
-	if m.worse++; t.lost <= min(m.background.Value, maxLoss)*sent {
+	m.worse++
+	if t.lost <= min(m.background.Value, maxLoss)*sent {
 		m.worse = 0
 	}
 	if light {

@@ -48,7 +48,8 @@ func (m *narrowMemory) watch(raw syscall.RawConn, abort func(error)) (settle fun
 					continue
 				}
 				m.until.Store(int64(clock() + narrowFor))
-				if bad++; bad == narrowLooks {
+				bad++
+				if bad == narrowLooks {
 					abort(errNarrow)
 				}
 			}

@@ -42,7 +42,8 @@ func (l *offerLessons) fail(addr netip.AddrPort, refused bool) {
 	if l.failed == nil {
 		l.failed = map[netip.AddrPort]time.Time{}
 	}
-	if l.failed[addr] = time.Now(); refused {
+	l.failed[addr] = time.Now()
+	if refused {
 		l.refused = time.Now()
 	}
 }

@@ -81,7 +81,8 @@ func (c *conn) openRequests(secure net.Conn, t carrier.Target, o carrier.Options
 	if err != nil {
 		return err
 	}
-	if r.web = web; t.CDNHost == "" {
+	r.web = web
+	if t.CDNHost == "" {
 		r.optional = t.Addr
 	}
 	r.header, _ = login.Header(t)
@@ -101,7 +102,8 @@ func (c *conn) openRequests(secure net.Conn, t carrier.Target, o carrier.Options
 	if dressed {
 		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteRequest: func(httptrace.WroteRequestInfo) { r.askForParts() }})
 	}
-	if r.first = r.get(ctx, number, false); r.first.err != nil {
+	r.first = r.get(ctx, number, false)
+	if r.first.err != nil {
 		r.troubled(errors.Is(r.first.err, carrier.ErrRefused))
 		r.end(r.first.err)
 		return r.first.err
@@ -152,7 +154,8 @@ func (r *requests) get(ctx context.Context, number uint64, again bool) download 
 	if err != nil {
 		return download{err: err}
 	}
-	if request.Header.Set("Accept", eventStream); again {
+	request.Header.Set("Accept", eventStream)
+	if again {
 		request.Header.Set(resumes, "0")
 	}
 	response, err := r.do(request)
@@ -197,7 +200,8 @@ func (r *requests) read(take func([]byte) error) error {
 				next = r.resume()
 			}
 		}
-		if d.body.Close(); next == nil {
+		d.body.Close()
+		if next == nil {
 			age := time.Since(d.asked)
 			renewal = min(max(age/2, soonestRenewal), latestRenewal)
 			ctxtime.Sleep(r.ctx, resumePause-age)
@@ -205,7 +209,8 @@ func (r *requests) read(take func([]byte) error) error {
 		}
 		d = <-next
 	}
-	if r.end(d.err); heard < 2 {
+	r.end(d.err)
+	if heard < 2 {
 		r.troubled(false) // it may hold back all that follows a response's start
 	}
 	return context.Cause(r.ctx)

@@ -50,7 +50,8 @@ func (r *route) split(near time.Duration) bool {
 // compareLegs follows the relay's word of its own.
 func (s *stream) compareLegs() {
 	tell := s.route.proxied
-	if s.route.proxied = nil; tell == nil {
+	s.route.proxied = nil
+	if tell == nil {
 		return
 	}
 	if r, known := inspect(s.socket.raw); known && s.route.split(r.minRTT) {

@@ -58,7 +58,8 @@ func (s *socket) writeApart(record []byte) (int, error) {
 // writeCut writes b in pieces that the kernel may not put together.
 func (s *socket) writeCut(b []byte) (n int, err error) {
 	first, whole := s.piece-s.open, len(b)
-	if s.open = (s.open + len(b)) % s.piece; s.coalesce.Load() {
+	s.open = (s.open + len(b)) % s.piece
+	if s.coalesce.Load() {
 		whole = max(len(b)-s.open, 0)
 	} else {
 		s.open = 0
@@ -109,7 +110,8 @@ func (s *stream) orderSegments(next *bundle) error {
 	if s.socket.fill.Load() == s.ordered {
 		return nil
 	}
-	if s.ordered = !s.ordered; !s.ordered {
+	s.ordered = !s.ordered
+	if !s.ordered {
 		return s.tell(orderSmall)
 	}
 	if s.joined || len(next.data) > maxBundle-lengthSize-carrier.MaxMessage {

@@ -89,7 +89,8 @@ func (s *Server) TakeOver(w http.ResponseWriter, r *http.Request) bool {
 	if dressed {
 		c.toDress = dressedRecords
 	}
-	if c.framing, c.varies = newWebSocket(ws), !lean; direct {
+	c.framing, c.varies = newWebSocket(ws), !lean
+	if direct {
 		c.goDirect(keys, down, up)
 		c.maySkip = !s.NeverSkips
 		c.socket.expectsLoss = slices.Contains(websocket.Subprotocols(r), lossyProtocol)

@@ -141,7 +141,8 @@ func (j *joiner) join(part carrier.Message) (m carrier.Message, ok bool) {
 		return m, false
 	}
 	head, tail := j.held[numberSize:], part.Payload[numberSize:]
-	if j.held = nil; part.Exit == messageHead {
+	j.held = nil
+	if part.Exit == messageHead {
 		head, tail = tail[:len(tail):len(tail)], head
 	}
 	m, ok = carrier.ParseMessage(append(head, tail...))

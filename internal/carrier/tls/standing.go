@@ -89,7 +89,8 @@ func (g *governor) stands(now time.Duration, l lap) bool {
 		*s = streak{since: now, most: s.most}
 	}
 	s.laps, s.high, s.flight, s.most = s.laps+1, max(s.high, l.rtt), max(s.flight, l.flight), max(s.most, l.flight)
-	if s.light++; l.held || l.flight > g.window/4 || excess < standingQueue+g.jitterDelay() {
+	s.light++
+	if l.held || l.flight > g.window/4 || excess < standingQueue+g.jitterDelay() {
 		s.light = 0
 	} else if s.light >= standingLaps && g.tcpCanFill() {
 		g.sharedTo = now + sharedFor

@@ -29,7 +29,8 @@ func labelOf(m carrier.Message, size int) usertcp.Label {
 
 // begin has a relay's new stream leave the kernel while it awaits its client's first message, which delays nothing.
 func (s *stream) begin(report func(carrier.Message)) {
-	if s.report = report; s.socket.adoptions == nil {
+	s.report = report
+	if s.socket.adoptions == nil {
 		return
 	}
 	s.writing = true

@@ -90,7 +90,8 @@ func (s *stream) probeTail() {
 	}
 	// Whatever is unacknowledged can time out, and observe must see that.
 	r := s.governor.last
-	if s.probeTailLocked(r); !s.writing && r.outstanding > 0 && r.timeouts < promptTimeouts {
+	s.probeTailLocked(r)
+	if !s.writing && r.outstanding > 0 && r.timeouts < promptTimeouts {
 		s.idleLocked()
 	}
 }
@@ -104,7 +105,8 @@ func (s *stream) probeTailLocked(r reading) {
 		s.probes = maxProbes
 		return
 	}
-	if s.probes++; r.unsent > 0 {
+	s.probes++
+	if r.unsent > 0 {
 		return // the kernel has something to probe with
 	}
 	size := rand.N(32)

@@ -59,7 +59,8 @@ func (w webSocket) read(take func([]byte) error) error {
 		if err = b.fill(r); err == nil {
 			err = take(b.data)
 		}
-		if bundles.Put(b); err != nil {
+		bundles.Put(b)
+		if err != nil {
 			return err
 		}
 	}

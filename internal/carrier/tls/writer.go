@@ -130,7 +130,8 @@ func (s *stream) observe(now time.Duration) bool {
 	}
 	s.hastenTimeouts(r)
 	patience := g.patience()
-	if g.observe(now, r); g.patience() != patience {
+	g.observe(now, r)
+	if g.patience() != patience {
 		limitPatience(s.socket.raw, g.patience())
 	}
 	// A restart during recovery costs the window, so a calm moment is taken early.

@@ -158,7 +158,8 @@ func (f *clientFlags) read(args []string) (err error) {
 	if f.HTTP3 && !f.WholeDevice && !f.WireGuard.IsValid() {
 		return errors.New("--http3 needs --tun; the proxy carries all UDP as it is")
 	}
-	if f.StateDir, err = daemon.StateDir(f.StateDir); err != nil {
+	f.StateDir, err = daemon.StateDir(f.StateDir)
+	if err != nil {
 		return err
 	}
 	if f.WireGuard.IsValid() {
@@ -175,7 +176,8 @@ func (f *clientFlags) read(args []string) (err error) {
 		f.Forwards = append(f.Forwards, forward)
 	}
 	if f.localAddr != "" {
-		if f.LocalAddr, err = netip.ParseAddr(f.localAddr); err != nil {
+		f.LocalAddr, err = netip.ParseAddr(f.localAddr)
+		if err != nil {
 			return fmt.Errorf("--local-addr: %q is not an IP address", f.localAddr)
 		}
 	}
@@ -185,7 +187,8 @@ func (f *clientFlags) read(args []string) (err error) {
 	if err := f.ruleFlags.checkStray(args); err != nil {
 		return err
 	}
-	if f.Rules, err = f.ruleFlags.read(f.DNS.Addr()); err != nil {
+	f.Rules, err = f.ruleFlags.read(f.DNS.Addr())
+	if err != nil {
 		return err
 	}
 	return f.readInvite(args)

@@ -62,7 +62,8 @@ func (f *ruleFlags) read(resolver netip.Addr) (*rules.Set, error) {
 		errs = append(errs, set.Add(a.action, a.patterns...))
 	}
 	if f.tunnelOnly && errors.Join(errs...) == nil {
-		if set.Default = rules.Direct; !set.Has(rules.Tunnel) {
+		set.Default = rules.Direct
+		if !set.Has(rules.Tunnel) {
 			return nil, errors.New("--tunnel-only would tunnel nothing; name sites with --tunnel, or in a --tunnel-file or --rules file")
 		}
 	}

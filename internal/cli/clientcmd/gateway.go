@@ -39,7 +39,8 @@ func gatewayRunCommand() *cobra.Command {
 no root. The invite is given as for "larchway client", and "larchway status" shows the session.`,
 		Example: "  larchway gateway run --invite-file invite --direct-file domestic.txt",
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
-			if f.WireGuard, err = daemon.ParseLocal(listen); err != nil {
+			f.WireGuard, err = daemon.ParseLocal(listen)
+			if err != nil {
 				return fmt.Errorf("--wireguard: %w", err)
 			}
 			if f.WireGuard.Port() == 0 {

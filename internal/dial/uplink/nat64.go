@@ -44,7 +44,8 @@ func (f *Finder) Heard() { f.unanswered = 0 }
 // LearnPrefix takes what LookUpPrefix returned. Only another prefix replaces a
 // known one, since the name server of a network that is down may say anything.
 func (f *Finder) LearnPrefix(prefix netip.Prefix, err error) {
-	if f.unanswered = doubtAfter - doubtAgainAfter; prefix.IsValid() {
+	f.unanswered = doubtAfter - doubtAgainAfter
+	if prefix.IsValid() {
 		f.Prefix = prefix
 	} else if err == nil && !f.Prefix.IsValid() {
 		f.NoPrefix = time.Now()

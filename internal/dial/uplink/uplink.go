@@ -47,7 +47,8 @@ func (f *Finder) Routes(addrs []netip.Addr) (routes map[netip.Addr][]dial.Route,
 	routes = make(map[netip.Addr][]dial.Route)
 	if f.LocalAddr.IsValid() {
 		for _, addr := range addrs {
-			if routes[addr] = []dial.Route{{}}; f.Unreachable(addr) {
+			routes[addr] = []dial.Route{{}}
+			if f.Unreachable(addr) {
 				routes[addr] = nil
 			}
 		}

@@ -92,7 +92,8 @@ func (t *Table[S]) Remove(id fleet.AccountID, s S) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	e := t.uses[Holder(id)]
-	if e.sessions = slices.DeleteFunc(e.sessions, func(other S) bool { return other == s }); len(e.sessions) == 0 {
+	e.sessions = slices.DeleteFunc(e.sessions, func(other S) bool { return other == s })
+	if len(e.sessions) == 0 {
 		delete(t.uses, Holder(id))
 	}
 }

@@ -20,7 +20,8 @@ func (g *Gate) Other(peers Peers) (best mesh.Neighbour, ok bool) {
 		if !alive || !n.Open {
 			continue
 		}
-		if candidates++; candidates == 1 || fullness(n.Status, 0) < fullness(best.Status, 0) {
+		candidates++
+		if candidates == 1 || fullness(n.Status, 0) < fullness(best.Status, 0) {
 			best = n
 		}
 		if candidates == 2 {

@@ -98,13 +98,15 @@ func (ps *ports) repayLocked(now time.Time) {
 	q := &ps.queue
 	for account, a := range q.advances {
 		for a.size > 0 && ps.fresh.Allow(now.Sub(ps.began), account, freshGap, freshBurst) {
-			if a.size, q.advanced = a.size-1, q.advanced-1; len(a.kept) > a.size {
+			a.size, q.advanced = a.size-1, q.advanced-1
+			if len(a.kept) > a.size {
 				ps.requeueLocked(a.kept[a.size])
 				a.kept = a.kept[:a.size]
 			}
 		}
 		for a.size > 0 && !ps.affordsLocked(a.size, q.advanced, a.from) {
-			if a.size, q.advanced = a.size-1, q.advanced-1; len(a.kept) > a.size {
+			a.size, q.advanced = a.size-1, q.advanced-1
+			if len(a.kept) > a.size {
 				ps.requeueLocked(a.kept[0]) // others will soon need it, and it has rested longest
 				a.kept = a.kept[1:]
 			}

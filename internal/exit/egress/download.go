@@ -71,7 +71,8 @@ func (t *TCP) forward(room int, write func([]byte) error) (err error) {
 		t.buffers.receive.finish()
 		t.tunnel.CloseWrite()
 	case err == nil:
-		if t.buffers.reviewReceive(n); t.sock.polled.Readable() {
+		t.buffers.reviewReceive(n)
+		if t.sock.polled.Readable() {
 			t.tunnel.Wake()
 		}
 	case !errors.Is(err, poll.ErrWouldBlock):

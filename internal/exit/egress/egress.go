@@ -158,7 +158,8 @@ func (e *Egress) dialTCP(ctx context.Context, account fleet.AccountID, to dest.A
 
 func (e *Egress) dialChecked(ctx context.Context, account fleet.AccountID, to dest.Addr, wide bool, permits func(netip.AddrPort) bool) (*net.TCPConn, error) {
 	dialer := net.Dialer{KeepAliveConfig: keepAlive, Control: func(_, address string, raw syscall.RawConn) error {
-		if limitWindow(raw); !wide {
+		limitWindow(raw)
+		if !wide {
 			unpinReceive(raw, narrowReceive) // so that the first window promises no more
 		}
 		return e.control(address, raw, permits)

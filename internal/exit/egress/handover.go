@@ -54,7 +54,8 @@ func (e *Egress) Inherit(unsettled []byte) {
 		ps.claimed[0][i] |= b
 	}
 	idle := len(ps.queue.idle)
-	if ps.queue.doubt(theirs.has); len(ps.queue.idle) < idle {
+	ps.queue.doubt(theirs.has)
+	if len(ps.queue.idle) < idle {
 		ps.ask() // the record has them as idle
 	}
 }

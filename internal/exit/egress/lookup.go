@@ -73,7 +73,8 @@ func (l accountLookups) DialResolver(ctx context.Context, from netip.Addr, serve
 			if err == nil {
 				return query{conn.(*net.UDPConn), sync.OnceFunc(func() { l.queries.Release(l.account, 1) })}, nil
 			}
-			if l.queries.Release(l.account, 1); !errors.Is(err, sockerr.AddrInUse) {
+			l.queries.Release(l.account, 1)
+			if !errors.Is(err, sockerr.AddrInUse) {
 				return nil, err
 			}
 		}

@@ -47,7 +47,8 @@ func (e *Egress) find(ctx context.Context, name string, dials *Dials) (found des
 		return dest.Found{Bare: true}, nil
 	}
 	for _, addr := range addrs {
-		if found.Exists = true; addr.Is4() && e.permitsHost(addr) && !e.denies(dest.Addr{Name: name}) {
+		found.Exists = true
+		if addr.Is4() && e.permitsHost(addr) && !e.denies(dest.Addr{Name: name}) {
 			found.IPv4 = append(found.IPv4, addr)
 		}
 	}
@@ -60,7 +61,8 @@ func (l *lookUp) serve(tunnel Tunnel) {
 		return
 	}
 	if !l.sent {
-		if l.sent = true; outcome.err != nil || tunnel.WriteLast(outcome.found.Append(nil)) != nil {
+		l.sent = true
+		if outcome.err != nil || tunnel.WriteLast(outcome.found.Append(nil)) != nil {
 			tunnel.Reset(session.ReasonTimeout, Delivery{Exact: true})
 			return
 		}

@@ -60,7 +60,8 @@ func (m *mapping) sending(addr netip.AddrPort, name dest.Addr) {
 	if isServer(addr) {
 		m.asked.add(peer)
 	}
-	if m.peers.add(peer); !m.needsLabel(peer, name) {
+	m.peers.add(peer)
+	if !m.needsLabel(peer, name) {
 		return
 	}
 	if m.labels == nil {
@@ -76,7 +77,8 @@ func (m *mapping) source(addr netip.AddrPort) (dest.Addr, bool) {
 		return label.name, true
 	}
 	peer := setOf(addr)
-	if m.peers.add(peer); m.former.has(peer) || isServer(addr) && !m.asked.has(peer) || m.forgetful && !m.sentTo.renew(addressee{peer: addr}) {
+	m.peers.add(peer)
+	if m.former.has(peer) || isServer(addr) && !m.asked.has(peer) || m.forgetful && !m.sentTo.renew(addressee{peer: addr}) {
 		m.unsettled = m.unsettled || m.former.has(peer)
 		return dest.Addr{}, false
 	}

@@ -126,7 +126,8 @@ func (e *Egress) readOwnAddrs(previous *ownAddrs) *ownAddrs {
 			own.addrs = append(own.addrs, p.Addr().Unmap())
 		}
 	}
-	if own.local, err = localRanges(); err != nil {
+	own.local, err = localRanges()
+	if err != nil {
 		own.local = previous.local
 	}
 	return own

@@ -39,7 +39,8 @@ func (f *portFile) store(path string, sealed []byte) error {
 		}
 		select {
 		case err := <-f.running:
-			if f.running = nil; bytes.Equal(f.latest, sealed) {
+			f.running = nil
+			if bytes.Equal(f.latest, sealed) {
 				return err
 			}
 		case <-patience:

@@ -11,7 +11,8 @@ func (e *Egress) ShareAddress(self, other uint16) {
 	ps := e.ports
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	if ps.self = self; !slices.Contains(ps.neighbours, other) {
+	ps.self = self
+	if !slices.Contains(ps.neighbours, other) {
 		ps.neighbours = append(ps.neighbours, other)
 	}
 }

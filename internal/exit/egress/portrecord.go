@@ -164,7 +164,8 @@ func (e *Egress) RecallPorts(sealed []byte) {
 	if !ok || ps.recalled != nil && r.serial <= ps.recalled.serial || ps.first <= r.serial && r.serial <= ps.last {
 		return
 	}
-	if ps.recalled = r; ps.last != 0 { // from a keeper that was silent at the start
+	ps.recalled = r
+	if ps.last != 0 { // from a keeper that was silent at the start
 		ps.queue.doubt(r.used())
 		ps.inheritPastLocked(r)
 		ps.last = max(ps.last, r.serial)

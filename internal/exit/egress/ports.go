@@ -236,7 +236,8 @@ func (ps *ports) reuseLocked(now time.Time, user User, from netip.Addr, to netip
 			ps.unwatchLocked(p)
 			ps.quota.Release(p.user.Account, 1)
 			ps.quota.Charge(user.Account, 1)
-			if p.history = p.at(now); p.user != user {
+			p.history = p.at(now)
+			if p.user != user {
 				p.unanswered = unknowable
 			}
 			return p
@@ -278,7 +279,8 @@ func (ps *ports) watchLocked(now time.Time, p *port) {
 
 func (ps *ports) unwatchLocked(p *port) {
 	own := ps.byAccount[p.user.Account]
-	if own.Remove(p.inOwn); own.Len() == 0 {
+	own.Remove(p.inOwn)
+	if own.Len() == 0 {
 		delete(ps.byAccount, p.user.Account)
 	}
 	ps.watched.Remove(p.inAll)
@@ -330,7 +332,8 @@ func (ps *ports) watchSuspect(now time.Time) {
 		return
 	}
 	number := q.suspect[0]
-	if q.suspect = q.suspect[1:]; !ps.ownsLocked(number) {
+	q.suspect = q.suspect[1:]
+	if !ps.ownsLocked(number) {
 		q.idle = append(q.idle, number)
 	} else if ps.claimed[0].has(number) || ps.claimed[1].has(number) { // a socket here would keep that process from it
 		q.suspect = append(q.suspect, number)

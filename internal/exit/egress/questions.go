@@ -65,7 +65,8 @@ func (l accountLookups) EndQuestion(name string) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	names := q.open[l.account]
-	if names[name]--; names[name] == 0 {
+	names[name]--
+	if names[name] == 0 {
 		delete(names, name)
 	}
 	if len(names) == 0 {

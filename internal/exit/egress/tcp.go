@@ -161,7 +161,8 @@ func (t *TCP) startDial(open dialFunc) {
 		sock, err := e.connect(ctx, open, tunnel, wide)
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		if d.sock, d.err = sock, err; !d.abandoned {
+		d.sock, d.err = sock, err
+		if !d.abandoned {
 			tunnel.Wake()
 		} else if err == nil {
 			_ = sock.Abort()
@@ -201,11 +202,13 @@ func (t *TCP) finishDial(giveUp bool) error {
 	d := t.dial
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.abandoned = giveUp; d.sock == nil && d.err == nil && !giveUp {
+	d.abandoned = giveUp
+	if d.sock == nil && d.err == nil && !giveUp {
 		return nil
 	}
 	d.cancel()
-	if t.dial = nil; d.err == nil {
+	t.dial = nil
+	if d.err == nil {
 		t.sock = d.sock
 	}
 	return d.err
@@ -313,7 +316,8 @@ func (t *TCP) Cut() Delivery {
 	if t.lookUp != nil {
 		t.lookUp.cancel()
 	}
-	if t.ending = true; t.dial != nil {
+	t.ending = true
+	if t.dial != nil {
 		_ = t.finishDial(true) // nothing was sent either way
 	}
 	if t.sock == nil {

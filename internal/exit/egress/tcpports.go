@@ -83,7 +83,8 @@ func (p *tcpPorts) charge(c portClaim) {
 func (p *tcpPorts) release(c portClaim) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.addLocked(c, heldPorts{open: -1}); p.held[c].open >= ownPorts {
+	p.addLocked(c, heldPorts{open: -1})
+	if p.held[c].open >= ownPorts {
 		p.extra.Release(c.account, 1)
 	}
 }
@@ -108,10 +109,12 @@ func (p *tcpPorts) expire(now time.Time) {
 func (p *tcpPorts) addLocked(c portClaim, more heldPorts) {
 	h := p.held[c]
 	h.open, h.waiting = h.open+more.open, h.waiting+more.waiting
-	if p.held[c] = h; h == (heldPorts{}) {
+	p.held[c] = h
+	if h == (heldPorts{}) {
 		delete(p.held, c)
 	}
-	if p.taken[c.to] += more.open + more.waiting; p.taken[c.to] == 0 {
+	p.taken[c.to] += more.open + more.waiting
+	if p.taken[c.to] == 0 {
 		delete(p.taken, c.to)
 	}
 }

@@ -182,7 +182,8 @@ func (f *Flow) write(now session.Time, d datagram) bool {
 	if m == nil {
 		return false
 	}
-	if m.sending(d.to, d.as); m.forgetful {
+	m.sending(d.to, d.as)
+	if m.forgetful {
 		f.noteAddressee(m, addressee{peer: d.to})
 	}
 	if query, _, ok := questionIn(d.to, d.p); ok {
@@ -243,11 +244,13 @@ func (f *Flow) mappingFor(now session.Time, to netip.AddrPort, as dest.Addr) *ma
 		}
 	}
 	lack := f.lackFor(to)
-	if f.asked = true; now < lack.retryAt || !f.owner.Reserve() {
+	f.asked = true
+	if now < lack.retryAt || !f.owner.Reserve() {
 		return nil
 	}
 	p, coming := f.egress.ports.open(f.egress.ports.now(), f.owner.User(), from, to)
-	if lack.awaiting = coming; p == nil {
+	lack.awaiting = coming
+	if p == nil {
 		f.owner.Release()
 		lack.retryAt = now + portRetry
 		return nil

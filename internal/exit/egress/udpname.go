@@ -204,13 +204,15 @@ func (f *Flow) takeAnswer(now session.Time, n *name) {
 		return
 	}
 	found := *n.answer.Load()
-	if n.answer = nil; n.addr.IsValid() && !slices.Contains(n.searched, n.addr) {
+	n.answer = nil
+	if n.addr.IsValid() && !slices.Contains(n.searched, n.addr) {
 		n.searched = append(n.searched[max(len(n.searched)-maxSearched, 0):], n.addr)
 	}
 	n.addr, n.patience, n.sentAt = cmp.Or(found.addr, n.addr), found.patience, 0
 	n.expires = max(n.expires, now+failedNameLife)
 	for _, d := range n.queue {
-		if f.waiting -= len(d.p) + queueOverhead; now < d.since+holdFor {
+		f.waiting -= len(d.p) + queueOverhead
+		if now < d.since+holdFor {
 			f.sendResolved(now, n, d)
 		}
 	}

@@ -48,7 +48,8 @@ func (t *TCP) upload(now session.Time) (next session.Time) {
 		if u.reported.Bytes > confirmStep && t.sock.Written()-u.reported.Bytes < confirmStep && !u.sentEnd {
 			at = now + steadyPoll
 		}
-		if u.wait = minPoll; u.pollAt == 0 || u.pollAt > at {
+		u.wait = minPoll
+		if u.pollAt == 0 || u.pollAt > at {
 			u.pollAt = at
 		}
 	}
@@ -122,7 +123,8 @@ func (t *TCP) pollAcks(now session.Time) error {
 		u.reported, u.wait = d, minPoll
 		t.tunnel.Progress(d)
 	}
-	if u.pollAt = now + u.wait; p.Acked == t.sock.Written() && p.End == u.sentEnd {
+	u.pollAt = now + u.wait
+	if p.Acked == t.sock.Written() && p.End == u.sentEnd {
 		u.pollAt = 0
 	}
 	if p.Closed && !p.End {

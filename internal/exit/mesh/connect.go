@@ -67,7 +67,8 @@ func (m *Mesh) dial(ctx context.Context, exit uint16, addr netip.AddrPort) {
 			gone := refused && (severed == false || m.sawDeath(exit))
 			due, stopped := m.dueBack.Load(exit)
 			status := Status{Returning: stopped && time.Now().Before(due.(time.Time)) || !known && time.Now().Before(firstDue)}
-			if m.absent.Store(exit, Neighbour{Status: status, Gone: gone, Refusing: refused, Dark: unanswered(err)}); err == nil {
+			m.absent.Store(exit, Neighbour{Status: status, Gone: gone, Refusing: refused, Dark: unanswered(err)})
+			if err == nil {
 				m.connected(ctx, exit, conn)
 			}
 		}

@@ -83,7 +83,8 @@ func (m *Mesh) hear(ctx context.Context, conn *tls.Conn, ours []byte) (_ *link, 
 		})
 	}
 	card, _ := m.cfg.Identity.Authority.VerifyCertificate(theirs.card, fleet.RoleExit)
-	if l.vigil = kind == frameVigil; kind != frameGreeting && !l.vigil || !ok || card.ID != id || id == m.cfg.Self.ID || m.cfg.Retired(id) {
+	l.vigil = kind == frameVigil
+	if kind != frameGreeting && !l.vigil || !ok || card.ID != id || id == m.cfg.Self.ID || m.cfg.Retired(id) {
 		return nil, errors.New("unacceptable greeting")
 	}
 	l.peer, l.card = standby.Peer{ID: id, Zone: theirs.zone, Boot: theirs.boot}, theirs.card

@@ -241,7 +241,8 @@ func (m *Mesh) serve(ctx context.Context, l *link) {
 	m.update(func(links map[uint16]*link) {
 		if links[l.peer.ID] == l {
 			m.severed.Store(l.peer.ID, !errors.Is(err, errClosedByPeer))
-			if m.dueBack.Delete(l.peer.ID); l.status.Load().Returning {
+			m.dueBack.Delete(l.peer.ID)
+			if l.status.Load().Returning {
 				m.dueBack.Store(l.peer.ID, time.Now().Add(ReturnTime))
 			}
 			delete(links, l.peer.ID)

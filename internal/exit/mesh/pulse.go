@@ -11,7 +11,8 @@ const starvedPatience, manyLinks = 4, 16
 type pulse struct{ beats, starvedUntil int64 }
 
 func (p *pulse) beat(late time.Duration, links int) (counts bool) {
-	if p.beats++; late > heartbeat && links >= manyLinks {
+	p.beats++
+	if late > heartbeat && links >= manyLinks {
 		p.starvedUntil = p.beats + starvedPatience*int64(silentBeats)
 	}
 	return p.beats > p.starvedUntil || p.beats%starvedPatience == 0

@@ -48,7 +48,8 @@ func (r *race[C]) run(ctx context.Context) (none C, _ error) {
 	timer := time.NewTimer(attemptDelay)
 	defer timer.Stop()
 	for {
-		if r.startNext(ctx); r.running == 0 {
+		r.startNext(ctx)
+		if r.running == 0 {
 			return none, cmp.Or(dialErr, lookUpErr, error(&net.DNSError{Err: "no such host", Name: r.name, IsNotFound: true}))
 		}
 		timer.Reset(attemptDelay)
@@ -92,7 +93,8 @@ func (r *race[C]) add(found []netip.Addr) {
 		if slices.Contains(r.known, to) {
 			continue
 		}
-		if r.known = append(r.known, to); r.names.isBroken(candidateOf(r.name, to)) {
+		r.known = append(r.known, to)
+		if r.names.isBroken(candidateOf(r.name, to)) {
 			r.doubtful = append(r.doubtful, to)
 		} else {
 			r.untried = slices.Insert(r.untried, min(place, len(r.untried)), to)

@@ -190,7 +190,8 @@ func (r *resolver) fly(ctx context.Context, key flightKey, f *flight) {
 	r.mu.Lock()
 	delete(r.flights, key)
 	r.mu.Unlock()
-	if close(f.ended); os.IsTimeout(f.err) {
+	close(f.ended)
+	if os.IsTimeout(f.err) {
 		time.AfterFunc(forwarderPatience-f.took, func() { key.account.EndQuestion(key.name) })
 	} else {
 		key.account.EndQuestion(key.name)

@@ -77,7 +77,8 @@ func (a *Authority) RevokeAccess(table entry.Table, one Access) error {
 		return nil
 	}
 	return a.update(func(tx *logdb.Tx) error {
-		if a.setCell(tx, table, one.ID, entry.Revoked, nil); table == entry.Keys {
+		a.setCell(tx, table, one.ID, entry.Revoked, nil)
+		if table == entry.Keys {
 			tx.Adopt(uint16(one.ID))
 		}
 		return nil

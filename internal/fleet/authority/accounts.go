@@ -103,7 +103,8 @@ func (a *Registrar) store(users []User) error {
 		last = max(last, stampAfter(nil, entry.Name))
 		rows := make([]entry.Row, len(users))
 		inParallel(len(users), func(i int) {
-			if users[i].issued = last + uint64(i) + 1; users[i].Link != (fleet.Link{}) {
+			users[i].issued = last + uint64(i) + 1
+			if users[i].Link != (fleet.Link{}) {
 				users[i].AsOf = users[i].issued
 			}
 			rows[i] = a.row(users[i])
@@ -211,7 +212,8 @@ func (a *Registrar) invite(roster *fleet.Roster, account fleet.Account) *fleet.I
 	} else if a.signer != nil { // or else InviteTo finds it in the log
 		inv.Token = a.signer.SignToken(account)
 	}
-	if inv.Mirrors = a.MirrorsOf(account, relays); len(inv.Mirrors) > 0 {
+	inv.Mirrors = a.MirrorsOf(account, relays)
+	if len(inv.Mirrors) > 0 {
 		inv.MirrorKey = a.MirrorKey(account)
 	}
 	for i, r := range relays {

@@ -51,7 +51,8 @@ func (at *Attempts) End(result error) error {
 
 func removeLocked(lock *flock.Flock) error {
 	err := os.Remove(lock.Path())
-	if lock.Close(); err != nil { // Windows removes no file that is open
+	lock.Close()
+	if err != nil { // Windows removes no file that is open
 		return os.RemoveAll(lock.Path())
 	}
 	return nil

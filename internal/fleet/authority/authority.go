@@ -111,7 +111,8 @@ func open(dir string, prepare func(*logdb.DB) error) (*Authority, error) {
 		return nil, fmt.Errorf("%s: %w", keyPath, statefile.ErrDamaged)
 	}
 	a := &Authority{dir: dir, lock: flock.New(filepath.Join(dir, lockFile)), seed: [32]byte(seed), history: map[fleet.NodeID][]*Node{}}
-	if a.keyAtOpen, err = os.Stat(keyPath); err != nil {
+	a.keyAtOpen, err = os.Stat(keyPath)
+	if err != nil {
 		return nil, err
 	}
 	a.signer = fleet.NewSigner(fleet.DeriveKey(a.seed, "authority"))

@@ -98,7 +98,8 @@ func (a *Authority) settle(news *News) (others []ledger.Claim, err error) {
 				oldest[l.ID], ids = l, append(ids, l.ID)
 			case l.continues(first):
 				a.write(tx, entry.Nodes, []entry.Row{{Key: first.Born, Cells: rows[born]}})
-				if oldest[l.ID], err = a.readNode(first.Born, tx.Row(entry.Nodes, first.Born)); err != nil {
+				oldest[l.ID], err = a.readNode(first.Born, tx.Row(entry.Nodes, first.Born))
+				if err != nil {
 					return err
 				}
 			case l.key() != [32]byte{}:
@@ -157,7 +158,8 @@ func (a *Authority) adopt(l *loggedNode, news *News) (*Node, error) {
 			n.Given = append(n.Given, name)
 		}
 	}
-	if a.noteRevisions(n); !l.mixed {
+	a.noteRevisions(n)
+	if !l.mixed {
 		return n, nil
 	}
 	news.Merged = append(news.Merged, n.Name)
@@ -174,10 +176,12 @@ func (a *Authority) signMerged(l *loggedNode) (err error) {
 		n.Spares = slices.DeleteFunc(n.Spares, func(spare netip.AddrPort) bool { return spare == n.Addr })
 		r.Relay = n.relayAs(l.disguise)
 	}
-	if n.Record, err = a.sign(r); err != nil {
+	n.Record, err = a.sign(r)
+	if err != nil {
 		return err
 	}
-	if n.Signed, n.Learned, n.Stamp = n.Record.Signed, false, 0; n.Seed == nil || n.Unsure {
+	n.Signed, n.Learned, n.Stamp = n.Record.Signed, false, 0
+	if n.Seed == nil || n.Unsure {
 		return nil // the node may have later settings than these
 	}
 	return a.signSettings(n, n.Record.Revision)

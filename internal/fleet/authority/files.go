@@ -37,7 +37,8 @@ func (a *Authority) file(n *Node, credentials fleet.Credentials) (_ *nodefile.No
 	if n.Role == fleet.RoleExit {
 		g.RosterKey = a.rosterKey()
 	}
-	if g.Powers, err = a.powers(n); err != nil {
+	g.Powers, err = a.powers(n)
+	if err != nil {
 		return nil, err
 	}
 	g.Settings, g.Exits = a.recordsFor(n)
@@ -59,7 +60,8 @@ func (a *Authority) recordsFor(n *Node) (settings, exits [][]byte) {
 			relays = append(relays, other.SignedSettings)
 		default:
 			if settings = append(settings, other.SignedSettings); other.Settings.Firewall {
-				if firewalls++; other.ID > n.ID {
+				firewalls++
+				if other.ID > n.ID {
 					newer++
 				}
 			}
@@ -204,7 +206,8 @@ func (a *Authority) Recover(path string) error {
 	}
 	n := old.clone()
 	n.Seed, n.Settings, n.Machine, n.Unsure = new(file.Seed())[:], &file.Settings, file.Machine(), !latest
-	if n.Edited = wasEdited(path); n.Edited && latest {
+	n.Edited = wasEdited(path)
+	if n.Edited && latest {
 		// Only the edits are then signed, which spares those that were made on the server.
 		if unedited, known := file.Unedited(); known {
 			n.Settings, n.Edited = unedited, false

@@ -92,7 +92,8 @@ func (a *Authority) NewServiceKey(name string, expires time.Time, out string) er
 		return err
 	}
 	k := &ServiceKey{Secrets: a.secrets, Exits: ledger.Signed(a.ExitRecords()), Names: a.nodeNames()}
-	if k.Credentials, err = a.signer.IssueUntil(expires, fleet.RoleService, number, randomSeed()); err != nil {
+	k.Credentials, err = a.signer.IssueUntil(expires, fleet.RoleService, number, randomSeed())
+	if err != nil {
 		return err
 	}
 	k.Grant = a.signer.SignGrant(fleet.Grant{Number: number, Key: k.signer().Public(), Expires: expires, Tables: entry.Delegable})

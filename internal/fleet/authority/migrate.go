@@ -40,7 +40,8 @@ func (a *Authority) migrate() error {
 				if err != nil {
 					return fmt.Errorf("%s: %w", path(name), statefile.ErrDamaged)
 				}
-				if tx.Add(e); len(e.Rows) == 0 && name != learnedFile {
+				tx.Add(e)
+				if len(e.Rows) == 0 && name != learnedFile {
 					mirrorsSet = max(mirrorsSet, entry.StampAt(e.Stamp))
 				}
 			}

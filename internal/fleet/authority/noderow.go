@@ -70,7 +70,8 @@ func (n *Node) factsWith(d disguise) facts {
 	}
 	for name, field := range c.fields(&d) {
 		text, _ := json.Marshal(field) // none has a type that could fail
-		if f[name] = string(text); f[name] == "[]" {
+		f[name] = string(text)
+		if f[name] == "[]" {
 			f[name] = "null"
 		}
 	}
@@ -104,7 +105,8 @@ func (n *Node) key() (key [32]byte) {
 
 // follow places n after the node's last entry, which may be nil.
 func (n *Node) follow(last *Node) {
-	if n.before = last; n.Born == 0 && last != nil {
+	n.before = last
+	if n.Born == 0 && last != nil {
 		n.Born = last.Born
 	} else if n.Born == 0 {
 		n.Born = n.Record.Granted()
@@ -250,7 +252,8 @@ func (a *Authority) readNode(born uint64, row entry.Cells) (*loggedNode, error) 
 		} else if flag := flags.Lookup(name); flag != nil && flag.Value.String() != value { // a later release may have others
 			err = nodefile.Replace(flag.Value, value)
 		}
-		if l.setAt[name] = c.Stamp; err != nil {
+		l.setAt[name] = c.Stamp
+		if err != nil {
 			return nil, fmt.Errorf("%s of node %d in the log: %w", name, l.ID, err)
 		}
 	}

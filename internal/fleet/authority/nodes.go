@@ -243,7 +243,8 @@ func (a *Authority) commit(nodes ...*Node) error {
 	entries := make([][]byte, len(nodes))
 	for i, n := range nodes {
 		var err error
-		if entries[i], err = json.Marshal(n); err != nil {
+		entries[i], err = json.Marshal(n)
+		if err != nil {
 			return err
 		}
 	}
@@ -284,7 +285,8 @@ func (a *Authority) prepare(n *Node, out string) (*nodefile.Node, error) {
 	} else {
 		record.Relay = n.relay()
 	}
-	if n.Record, err = a.sign(record); err != nil {
+	n.Record, err = a.sign(record)
+	if err != nil {
 		return nil, err
 	}
 	n.Signed, n.NewSecret, n.keepName = n.Record.Signed, false, false

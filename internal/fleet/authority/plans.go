@@ -13,7 +13,8 @@ func (a *Registrar) Enrol(name string, terms fleet.Account) (User, error) {
 	if err := errors.Join(checkUserName(name), terms.Validate(), a.checkServed(a.rosterOf(), terms)); err != nil {
 		return User{}, err
 	}
-	if terms.ID = randomID(); a.signer == nil {
+	terms.ID = randomID()
+	if a.signer == nil {
 		terms.Link = fleet.NewLink(a.Secret("links"), terms.ID)
 	}
 	users := []User{{Name: name, Account: terms}}

@@ -96,7 +96,8 @@ func (t *Table) Assign(now Time, supply Supply) (wanted int) {
 		case n < redundant && r.acceptsExposed(n): // one that cannot be replaced is better than none
 			r.free, r.exposed = append(r.free, r.exposed[0]), r.exposed[1:]
 		case r.hasUnused(n) || !r.merge(horizon*worth[n]*float64(size)/float64(1+2*r.queues[n][0].hazard)):
-			if r.squeeze(n, supply); len(r.open()) == 1 { // so no merge will ever free one
+			r.squeeze(n, supply)
+			if len(r.open()) == 1 { // so no merge will ever free one
 				for _, w := range r.queues[n] {
 					r.share(w.account)
 				}
@@ -116,7 +117,8 @@ func (r *round) survey() {
 			s.Risk = newcomers
 		}
 		lasted := r.lasted(s)
-		if hazards[a] = float32(s.hazardAfter(lasted, r.prior)); lasted >= 1 {
+		hazards[a] = float32(s.hazardAfter(lasted, r.prior))
+		if lasted >= 1 {
 			r.clear(s)
 		}
 		if len(r.stranded) > 0 && r.needsLifeline(Account(a)) {

@@ -138,7 +138,8 @@ func (r *round) rescue(wanted int, supply Supply) (buys bool) {
 
 // refuse takes an account for which no lifeline can be had.
 func (r *round) refuse(a Account) {
-	if r.share(a); len(r.Addresses(a)) == 0 {
+	r.share(a)
+	if len(r.Addresses(a)) == 0 {
 		r.refused = append(r.refused, a)
 	}
 }

@@ -99,7 +99,8 @@ func (r *round) merge(worthIt float64) bool {
 			}
 		}
 		cost := r.costWith(from, to) + worth[redundant]*float64(clashes)
-		if from.size = 0; cost >= worthIt {
+		from.size = 0
+		if cost >= worthIt {
 			continue
 		}
 		for _, a := range members {

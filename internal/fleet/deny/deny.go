@@ -125,7 +125,8 @@ func NewList(rules []Rule) *List {
 	}
 	l := &List{byHost: map[host][]ports{}}
 	for _, r := range rules {
-		if l.byHost[r.host] = append(l.byHost[r.host], r.ports); r.prefix.IsValid() && !slices.Contains(l.lengths, r.prefix.Bits()) {
+		l.byHost[r.host] = append(l.byHost[r.host], r.ports)
+		if r.prefix.IsValid() && !slices.Contains(l.lengths, r.prefix.Bits()) {
 			l.lengths = append(l.lengths, r.prefix.Bits())
 		}
 	}

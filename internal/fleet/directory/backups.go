@@ -94,7 +94,8 @@ func (ds *Backups) serial(exit fleet.NodeID) uint64 {
 	if s.serial == 0 {
 		s.read()
 	}
-	if ds.Note(exit, s.serial, false); s.unsaved != nil {
+	ds.Note(exit, s.serial, false)
+	if s.unsaved != nil {
 		return 0
 	}
 	return s.serial
@@ -126,7 +127,8 @@ func (ds *Backups) put(exit fleet.NodeID, d Backup, write func(path string, data
 	previous := s.read()
 	if d.Serial() > s.serial || d.Serial() == s.serial && s.unsaved != nil {
 		s.serial, s.unsaved = d.Serial(), d
-		if ds.Note(exit, s.serial, false); s.written == nil {
+		ds.Note(exit, s.serial, false)
+		if s.written == nil {
 			s.written = make(chan struct{})
 			go s.save(ds.unlessClosed(write))
 		}
@@ -149,7 +151,8 @@ func (s *shelf) save(write func(path string, data []byte) error) {
 		d := s.unsaved
 		s.mu.Unlock()
 		err = write(s.path, d)
-		if s.mu.Lock(); err == nil && d.Serial() == s.serial {
+		s.mu.Lock()
+		if err == nil && d.Serial() == s.serial {
 			s.unsaved = nil
 		}
 	}

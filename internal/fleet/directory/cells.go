@@ -183,7 +183,8 @@ func (d *cellDesk) exchange(in *CellCall) (map[fleet.NodeID][]byte, Sessions, er
 	if in.Caller != d.caller && time.Since(d.called) < cellLease {
 		return nil, nil, errors.New("another instance of the service is giving out addresses")
 	}
-	if d.caller, d.called, d.summary = in.Caller, time.Now(), in.Summary; d.orders == nil {
+	d.caller, d.called, d.summary = in.Caller, time.Now(), in.Summary
+	if d.orders == nil {
 		d.orders = map[fleet.NodeID][]byte{}
 	}
 	for relay, orders := range in.Orders {

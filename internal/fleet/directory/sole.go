@@ -38,7 +38,8 @@ func (s *Server) addFromOperator(items [][]byte) error {
 	for _, id := range Without(Without(sole, Without(sole, after)), s.sole.passed) {
 		s.sole.ids[id] = true
 	}
-	if s.sole.adding--; s.sole.adding == 0 {
+	s.sole.adding--
+	if s.sole.adding == 0 {
 		s.sole.passed = nil
 	}
 	return err

@@ -194,7 +194,8 @@ func (w *Watcher) run(ctx context.Context, i int) {
 			if answered && failures > 4*among && i == 0 {
 				w.config.Log.Info("an exit answers again")
 			}
-			if failures++; answered || w.told() > 0 {
+			failures++
+			if answered || w.told() > 0 {
 				failures = 0
 			} else if failures == 4*among+1 && ctx.Err() == nil && i == 0 {
 				w.config.Log.Warn("no exit answers; still trying", "error", err)
@@ -371,7 +372,8 @@ func (w *Watcher) take(i int, out announceReply, err error) error {
 	if err == nil {
 		err = w.learn(out.Claims)
 	}
-	if w.lines[i].answered = err == nil; err == nil {
+	w.lines[i].answered = err == nil
+	if err == nil {
 		w.parcelStore.carry(out.Serials)
 		w.parcelStore.keepTally(out.Tally)
 		w.lines[i].unseen = out.Unseen

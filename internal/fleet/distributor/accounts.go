@@ -117,7 +117,8 @@ func (c *core) filedList(now Time, id fleet.AccountID) fleet.CellList {
 
 // changed has an account's list sent through its session, and written for the mirrors.
 func (c *core) changed(a cells.Account) {
-	if c.tell(a); c.present[a] != nil {
+	c.tell(a)
+	if c.present[a] != nil {
 		c.file(a, awaited)
 	} else {
 		c.file(a, lacking)

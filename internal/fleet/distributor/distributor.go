@@ -198,7 +198,8 @@ func (d *Distributor) store() {
 func (d *Distributor) call(ctx context.Context, exit *directory.Client) {
 	id, busy, in := exit.Exit.ID, false, directory.CellCall{Caller: d.caller}
 	d.with(func(c *core, now Time) {
-		if busy, d.calling[id] = d.calling[id], true; !busy {
+		busy, d.calling[id] = d.calling[id], true
+		if !busy {
 			in.Orders, in.Lists, in.Summary = d.orders[id], c.takeLists(now, id), d.Summary()
 		}
 	})

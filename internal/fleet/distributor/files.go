@@ -35,7 +35,8 @@ type files struct{ *Distributor }
 func (f files) Nodes() []*fleet.Record { return f.config.Source.Nodes() }
 
 func (f files) Version() (version entry.ID) {
-	if f.with(func(*core, Time) { version = f.version }); version != (entry.ID{}) {
+	f.with(func(*core, Time) { version = f.version })
+	if version != (entry.ID{}) {
 		version = entry.IDOf(fleet.AppendRecords(version[:], f.Nodes()))
 	}
 	return version

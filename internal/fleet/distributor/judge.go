@@ -132,7 +132,8 @@ func (c *core) count(now Time) {
 	serving, burned := 0, 0
 	for _, r := range c.relays {
 		if r.up(now) {
-			if serving++; r.burned != 0 {
+			serving++
+			if r.burned != 0 {
 				burned++
 			}
 		}
@@ -196,7 +197,8 @@ func (c *core) convict(now Time, a *address) bool {
 	// In a small one, those who were asked outrank the members, since the censor may let its own through.
 	most := len(accusers) > min(2*reach, cells.Crowd+reach/2) || reach < cells.Crowd && a.others.count(charge) >= 2 && a.others.count(fleet.Carrying) == 0
 	if !most || charge == fleet.Freezing && (a.witnessed.Stalled == 0 || !c.crowd.freezeIsRare) {
-		if a.accused = 0; reach > 0 {
+		a.accused = 0
+		if reach > 0 {
 			r.freezes = 0
 			c.table.Used(now, a.Number)
 		}
@@ -266,7 +268,8 @@ func (c *core) check(now Time, a *address) {
 				a.checks++
 			}
 			c.table.Reached(now, a.Number)
-			if c.dismiss(a); a.members.count(fleet.Unreachable) > 0 && now > a.retried+retryLife {
+			c.dismiss(a)
+			if a.members.count(fleet.Unreachable) > 0 && now > a.retried+retryLife {
 				a.retried, a.accused = now, 0
 				c.nextTurn(a)
 			}
@@ -276,7 +279,8 @@ func (c *core) check(now Time, a *address) {
 	case troubles > a.troubles && troubles > 2*a.reach() && (a.checks == 0 || now > a.checked+firstQuiet),
 		a.accused != 0 && now > a.checked+checkTime,
 		c.mute() && now > max(a.quiet, a.checked)+quietFor:
-		if c.ask(now, a, &c.crowd.idle, checkers); a.asked != nil {
+		c.ask(now, a, &c.crowd.idle, checkers)
+		if a.asked != nil {
 			a.checks, a.troubles = a.checks+1, troubles
 		}
 	}

@@ -88,7 +88,8 @@ func (c *core) watchOutage(now Time) bool {
 			}
 		}
 		// A relay may have no room until it has closed the last scout.
-		if s.wanted, s.arrived = c.order(now, scoutsAtOnce), 0; s.wanted > 0 {
+		s.wanted, s.arrived = c.order(now, scoutsAtOnce), 0
+		if s.wanted > 0 {
 			s.tries, s.next = s.tries+1, now+min(firstScouting<<min(s.tries, 16), longestScouting)
 		}
 	default:

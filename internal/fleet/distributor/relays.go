@@ -55,7 +55,8 @@ func (r *relay) replaces(now Time) bool {
 
 // froze rests a relay whose addresses freeze one after another, since a censor's lists hold whole providers.
 func (r *relay) froze(now Time, probation time.Duration) {
-	if r.freezes++; r.freezes >= 2 {
+	r.freezes++
+	if r.freezes >= 2 {
 		r.rested = now + probation<<min(2*(r.freezes-2), 5)
 	}
 }
@@ -110,11 +111,13 @@ func (c *core) takeStatus(now Time, id fleet.NodeID, r *relay, status directory.
 	}
 	c.waiting = c.waiting || back || status.Room != r.status.Room
 	c.refund(r.status, status, ordered)
-	if r.status = status; !status.Healthy {
+	r.status = status
+	if !status.Healthy {
 		return
 	}
 	first := r.heard == 0
-	if r.heard, r.missed, r.burned = now, 0, cmp.Or(r.burned, now); !status.Burned {
+	r.heard, r.missed, r.burned = now, 0, cmp.Or(r.burned, now)
+	if !status.Burned {
 		r.burned = 0
 	}
 	for _, open := range status.Open {
@@ -154,7 +157,8 @@ func lists(status directory.CellStatus, entry fleet.Relay) bool {
 
 func (c *core) add(now Time, entry fleet.Relay) *address {
 	a := &address{Entry: entry, evidence: evidence{quiet: now}}
-	if c.Addresses[entry.Addr] = a; len(c.swaps.cells) > 0 {
+	c.Addresses[entry.Addr] = a
+	if len(c.swaps.cells) > 0 {
 		c.finishSwap(now, a)
 	} else if !c.scouts.takes() {
 		c.enlist(a)
@@ -218,7 +222,8 @@ func (c *core) supply(now Time) (supply cells.Supply, coming int) {
 	}
 	kept := min(scoutsAtOnce, (room+len(c.Addresses))/8)
 	supply = cells.SupplyOf(c.config.PerDay, c.config.PerDay-len(c.bought)+coming, room-kept)
-	if supply.Room = room + closing; len(c.burns) > 0 { // an eighth of the places are then kept from accounts that have an address
+	supply.Room = room + closing
+	if len(c.burns) > 0 { // an eighth of the places are then kept from accounts that have an address
 		supply.Spare = max(min(supply.Spare, room-(room+len(c.Addresses))/8), 0)
 	}
 	supply.Replaces = func(relay fleet.NodeID) bool { return c.relays[relay].replaces(now) }

@@ -61,7 +61,8 @@ func (c *core) loseSight(exit fleet.NodeID) {
 
 // missUnseen takes those for silent who have had time to be seen again.
 func (c *core) missUnseen(now Time) {
-	if c.reviewSight(now); now < c.sight.since+sightingLife {
+	c.reviewSight(now)
+	if now < c.sight.since+sightingLife {
 		return
 	}
 	for _, p := range c.present {

@@ -31,7 +31,8 @@ func (c *core) strand(now Time) {
 			p, s := c.present[account], &c.table.State().Accounts[account]
 			burned := s.Burns > 0 && s.Since > p.heard || (c.infiltrated() || p.report.Own == fleet.Unlisted) && len(c.burns) > 0 && c.burns[len(c.burns)-1] > p.heard
 			if now > max(p.heard, c.outageEnded)+strandedAfter && now < p.heard+cells.StrandedFor && p.swapped < p.heard && (burned || few) {
-				if stranded[account] = true; few && c.swaps.due[account] == 0 {
+				stranded[account] = true
+				if few && c.swaps.due[account] == 0 {
 					c.swaps.due[account] = now + swapAfter
 				}
 			}

@@ -25,7 +25,8 @@ func (c *core) summary() *directory.CellSummary {
 	}
 	for _, id := range slices.Sorted(maps.Keys(c.relays)) {
 		status := c.relays[id].status
-		if s.Spares += status.Spares; status.Hook {
+		s.Spares += status.Spares
+		if status.Hook {
 			s.Hooks++
 		}
 		if status.Fault != "" {

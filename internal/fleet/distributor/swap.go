@@ -48,7 +48,8 @@ func (c *core) swap(now Time, account cells.Account) bool {
 		if a := c.numbered[number]; a.reach() == 0 && c.relays[a.Entry.ID].replaces(now) {
 			members := slices.Clone(c.table.Members(number))
 			for _, member := range members {
-				if delete(c.swaps.due, member); c.present[member] != nil {
+				delete(c.swaps.due, member)
+				if c.present[member] != nil {
 					c.present[member].swapped = now
 				}
 			}

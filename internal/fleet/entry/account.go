@@ -130,7 +130,8 @@ func (s Cells) Apply(a fleet.Account, since uint64) fleet.Account {
 		case Devices:
 			a.Devices = uint16(n)
 		case Reset:
-			if a.Reset = (fleet.Reset{Bytes: n}); len(c.Value) > 8 {
+			a.Reset = (fleet.Reset{Bytes: n})
+			if len(c.Value) > 8 {
 				a.Reset.At = binary.BigEndian.Uint32(c.Value)
 			}
 		case Link:

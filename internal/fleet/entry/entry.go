@@ -156,7 +156,8 @@ func Parse(signed []byte) (*Entry, error) {
 		return e, e.readLegacy(body)
 	}
 	var ok bool
-	if e.Key, _, body, ok = cutKind(body); !ok || len(body) < headerSize {
+	e.Key, _, body, ok = cutKind(body)
+	if !ok || len(body) < headerSize {
 		return nil, errMalformed
 	}
 	e.Stamp, e.Base, e.Table = binary.BigEndian.Uint64(body), ID(body[8:]), Table(body[headerSize-1])

@@ -95,7 +95,8 @@ func (r *Refuser) remove() {
 func (r *Refuser) open() (err error) {
 	table := &nftables.Table{Family: nftables.TableFamilyINet, Name: "larchway_exit_" + rand.Text()[:8]}
 	keep := func(socket *netlink.Conn) error { r.socket = socket; return nil }
-	if r.conn, err = nftables.New(nftables.AsLasting(), nftables.WithSockOptions(keep)); err != nil {
+	r.conn, err = nftables.New(nftables.AsLasting(), nftables.WithSockOptions(keep))
+	if err != nil {
 		return err
 	}
 	if err := errors.Join(nft.Widen(r.socket), r.socket.SetDeadline(time.Now().Add(netlinkPatience)), nft.MakeOwned(r.socket, table)); err != nil {

@@ -35,7 +35,8 @@ func (m *Member) FetchBackups(ctx context.Context, wanted <-chan struct{}) (late
 	for (!informed() || !m.Ready()) && ctxtime.Sleep(ctx, tickInterval/8) {
 	}
 	m.backUpToAll(ctx, nil)
-	if informed(); m.replacesAnExit() {
+	informed()
+	if m.replacesAnExit() {
 		latest = max(latest, 1) // the other's backup is sealed, and so as good as lost
 	}
 	return max(latest, m.inheritedPorts.Load()) // an earlier record is of another address
@@ -116,7 +117,8 @@ func (m *Member) backUpTo(ctx context.Context, client *directory.Client, d direc
 		m.silent.Store(client.Exit.ID, true)
 		return false
 	}
-	if m.silent.Delete(client.Exit.ID); len(receipt.Previous) > 0 && m.config.Returned != nil {
+	m.silent.Delete(client.Exit.ID)
+	if len(receipt.Previous) > 0 && m.config.Returned != nil {
 		m.config.Returned(receipt.Previous)
 	}
 	for at := m.inheritedPorts.Load(); at < receipt.Ceded && !m.inheritedPorts.CompareAndSwap(at, receipt.Ceded); {

@@ -162,7 +162,8 @@ func FirewallWarnings(a *authority.Authority) []string {
 			names = append(names, n.Name)
 		}
 	}
-	if slices.Sort(names); len(names) == 0 {
+	slices.Sort(names)
+	if len(names) == 0 {
 		return nil
 	}
 	return []string{fmt.Sprintf("it is not known from which address these reach some exits, whose firewalls therefore leave ports open to all: %s. "+

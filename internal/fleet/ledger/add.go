@@ -76,7 +76,8 @@ func (l *Ledger) addClaim(encoded []byte, trusted bool, news *News) (taken bool,
 		return false, err
 	}
 	// Only an exit's key is signed. With a false one in another claim, a seized exit could make a relay deaf to its own later records.
-	if c.Logged = c.Logged && trusted; trusted && c.Exit == nil {
+	c.Logged = c.Logged && trusted
+	if trusted && c.Exit == nil {
 		c = ClaimOf(c.Record, [32]byte{})
 	}
 	// Most are known already, and a signature costs 100 times the look-up.
@@ -130,7 +131,8 @@ func (l *Ledger) apply(e *entry.Entry, news *News) bool {
 		if !admitted {
 			continue
 		}
-		if h.rows++; e.Table == entry.Nodes {
+		h.rows++
+		if e.Table == entry.Nodes {
 			l.followRow(r.Key, t.get(r.Key), news)
 		} else if e.Table == entry.Accounts && !wasRevoked && r.Cells.Has(entry.Revoked) {
 			l.revoked++
@@ -147,7 +149,8 @@ func (l *Ledger) apply(e *entry.Entry, news *News) bool {
 	if e.Table == entry.Domestic || e.Table == entry.DNSZone { // these bar nobody, but the exit must take them up
 		news.General = true
 	}
-	if l.sum = l.sum.Plus(e.ID); h.Compare(l.head) > 0 {
+	l.sum = l.sum.Plus(e.ID)
+	if h.Compare(l.head) > 0 {
 		l.head = h.Header
 	}
 	l.offer(e.ID, item{entry: h})
@@ -160,7 +163,8 @@ func (l *Ledger) apply(e *entry.Entry, news *News) bool {
 // release drops the entry of a version that has been replaced, if that was its last.
 func (l *Ledger) release(v entry.Version) {
 	h := l.entries[v.Ref]
-	if h.rows--; h.rows > 0 || v.Ref == l.lastRef {
+	h.rows--
+	if h.rows > 0 || v.Ref == l.lastRef {
 		return
 	}
 	delete(l.entries, v.Ref)
@@ -203,7 +207,8 @@ func (l *Ledger) claim(c Claim, inLog bool, news *News) {
 		}
 	}
 	l.claims[s], next.id = next, entry.IDOf(next.item())
-	if delete(l.ofExits, s); next.Exit != nil || next.Settings != nil && next.Settings.Role == fleet.RoleExit {
+	delete(l.ofExits, s)
+	if next.Exit != nil || next.Settings != nil && next.Settings.Role == fleet.RoleExit {
 		l.ofExits[s] = next
 	}
 	if old == nil || old.Claim != next.Claim {

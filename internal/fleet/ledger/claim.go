@@ -64,7 +64,8 @@ func (c Claim) merge(o Claim) Claim {
 	if !c.SameNode(o) || c.Settings != nil && c.Logged && o.NodeKey == [32]byte{} {
 		return c
 	}
-	if c.NodeKey = cmp.Or(c.NodeKey, o.NodeKey); !c.Logged {
+	c.NodeKey = cmp.Or(c.NodeKey, o.NodeKey)
+	if !c.Logged {
 		c.Born = min(c.Born, o.Born)
 	}
 	if o.Supersedes(c.Record) {

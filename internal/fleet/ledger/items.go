@@ -16,7 +16,8 @@ const (
 )
 
 func (l *Ledger) offer(id entry.ID, it item) {
-	if l.items.Put(id, it); it.entry != nil && it.entry.class != entry.Others {
+	l.items.Put(id, it)
+	if it.entry != nil && it.entry.class != entry.Others {
 		l.changes++
 	}
 }
@@ -29,7 +30,8 @@ func (l *Ledger) withdraw(id entry.ID) {
 }
 
 func (l *Ledger) noteDropped(id entry.ID) {
-	if l.dropped[0][id] = true; len(l.dropped[0]) >= rememberDropped {
+	l.dropped[0][id] = true
+	if len(l.dropped[0]) >= rememberDropped {
 		l.dropped = [2]map[entry.ID]bool{{}, l.dropped[0]}
 	}
 }
@@ -149,7 +151,8 @@ func (v View) Items(ids []entry.ID, limit int) ([][]byte, error) {
 	items, keys := make([]item, len(ids)), make([]string, len(ids))
 	v.with(func(s *entry.Set[item]) {
 		for i, id := range ids {
-			if items[i], _ = s.Get(id); items[i].entry != nil {
+			items[i], _ = s.Get(id)
+			if items[i].entry != nil {
 				keys[i] = entryKey(items[i].entry.Header)
 			}
 		}

@@ -95,7 +95,8 @@ func (l *Ledger) load() error {
 			l.claim(c, false, new(News))
 		}
 	})
-	if clear(l.shelf.pending); err != nil {
+	clear(l.shelf.pending)
+	if err != nil {
 		return err
 	}
 	return l.shelf.Each(entryPrefix, func(key string, signed []byte) {

@@ -80,7 +80,8 @@ func NewShelf(path string, logger *slog.Logger) *Shelf {
 func (s *Shelf) Put(key string, value []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.pending[key], s.fresh = &value, true; s.path == "" && len(value) == 0 {
+	s.pending[key], s.fresh = &value, true
+	if s.path == "" && len(value) == 0 {
 		delete(s.pending, key)
 	}
 }
@@ -215,7 +216,8 @@ func (s *Shelf) flushAll() {
 	for {
 		s.mu.Lock()
 		f := s.next
-		if s.next, s.began = nil, time.Now(); f == nil {
+		s.next, s.began = nil, time.Now()
+		if f == nil {
 			s.began = time.Time{}
 			s.mu.Unlock()
 			return
@@ -269,7 +271,8 @@ func (s *Shelf) write() error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.tried = time.Now(); err != nil {
+	s.tried = time.Now()
+	if err != nil {
 		if s.fault == nil && !s.lent {
 			s.logger.Error("new records are held in memory only", "error", err)
 		}

@@ -67,7 +67,8 @@ func (t *table) admit(r entry.Row, ref entry.Ref, newerThan func(entry.Ref) bool
 	for _, v := range t.versions {
 		wasRevoked = wasRevoked || v.Cells.Has(entry.Revoked)
 	}
-	if t.versions, admitted = t.versions.Admit(entry.Version{Ref: ref, Cells: t.cells}, newerThan, drop); !admitted {
+	t.versions, admitted = t.versions.Admit(entry.Version{Ref: ref, Cells: t.cells}, newerThan, drop)
+	if !admitted {
 		return false, wasRevoked
 	}
 	t.encoded = t.versions.Append(t.encoded[:0])

@@ -73,7 +73,8 @@ func (tx *Tx) readAhead(table entry.Table, rows []entry.Row) {
 // setVersions changes a row, which must not be read again before storeRows.
 func (tx *Tx) setVersions(table entry.Table, key uint64, versions entry.Versions) {
 	encoded := versions.Append(nil)
-	if tx.newStates = append(tx.newStates, int64(table), int64(key), encoded); tx.db.Remote {
+	tx.newStates = append(tx.newStates, int64(table), int64(key), encoded)
+	if tx.db.Remote {
 		tx.ahead[rowKey{table, key}] = encoded
 	}
 }

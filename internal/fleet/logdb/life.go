@@ -35,7 +35,8 @@ func PoolLife(life string) string {
 // begin starts a transaction in the Pool, and finds its life.
 func (tx *Tx) begin(readOnly bool) (err error) {
 	before := tx.db.witness.last() // first, or it could be later than what the transaction sees
-	if tx.sql, tx.life, err = tx.db.Pool.Begin(tx.ctx, readOnly); err != nil {
+	tx.sql, tx.life, err = tx.db.Pool.Begin(tx.ctx, readOnly)
+	if err != nil {
 		return err
 	}
 	const query = `SELECT EXISTS (SELECT 1 FROM entries WHERE id = $1) OR EXISTS (SELECT 1 FROM dropped WHERE id = $1),

@@ -52,7 +52,8 @@ func (p *filePool) reopen() (err error) {
 	if err = p.file.Init(); err != nil {
 		return err
 	}
-	if p.sql, err = p.file.open(); err != nil {
+	p.sql, err = p.file.open()
+	if err != nil {
 		return err
 	}
 	p.sql.SetMaxOpenConns(1)

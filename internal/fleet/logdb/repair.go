@@ -30,7 +30,8 @@ func (db *DB) Mend() (kept string, err error) {
 func (db *DB) Check() error {
 	return db.View(func(tx *Tx) error {
 		var verdict string
-		if tx.one([]any{&verdict}, "PRAGMA integrity_check(1)"); verdict != "ok" || !tx.consistent() {
+		tx.one([]any{&verdict}, "PRAGMA integrity_check(1)")
+		if verdict != "ok" || !tx.consistent() {
 			return tx.fail(statefile.ErrDamaged)
 		}
 		return nil

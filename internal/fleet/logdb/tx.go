@@ -47,7 +47,8 @@ func (tx *Tx) fail(err error) error {
 	} else if showsDamage(err) {
 		err = fmt.Errorf("%w (%w)", statefile.ErrDamaged, err)
 	}
-	if tx.err = fmt.Errorf("%s: %w", tx.db.Path, err); errors.Is(err, statefile.ErrDamaged) {
+	tx.err = fmt.Errorf("%s: %w", tx.db.Path, err)
+	if errors.Is(err, statefile.ErrDamaged) {
 		tx.err = fmt.Errorf(`%w; "larchway fleet sync" mends it`, tx.err)
 	}
 	return tx.err

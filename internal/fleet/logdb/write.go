@@ -105,7 +105,8 @@ func (tx *Tx) Add(e *entry.Entry) bool {
 		}
 		live += tx.admit(e.Header, e.Table, r, old)
 	}
-	if tx.storeAdmitted(); live > 0 {
+	tx.storeAdmitted()
+	if live > 0 {
 		tx.insert(e, live)
 		if e.Table == entry.Nodes {
 			tx.SetNote(NodesNote, []byte{1})
@@ -195,7 +196,8 @@ func (tx *Tx) insert(e *entry.Entry, live int) {
 	tx.exec("INSERT INTO bodies VALUES ($1, $2)", int64(s.LastRef), e.Signed)
 	s.Digests.Toggle(e.ID)
 	tx.seen.ref, tx.seen.id = int64(s.LastRef), e.ID[:]
-	if tx.changed = true; e.Compare(s.Head) > 0 {
+	tx.changed = true
+	if e.Compare(s.Head) > 0 {
 		s.Head = e.Header
 	}
 }

@@ -141,7 +141,8 @@ func (w *Writer) round(ctx context.Context) (files int, err error) {
 		if err = cmp.Or(err, failed); wrote { // on a full disk, the files that exist can still be written
 			files++
 		}
-		if seen++; seen%cellsEvery == 0 {
+		seen++
+		if seen%cellsEvery == 0 {
 			if err = cmp.Or(err, w.followCells(ctx)); ctx.Err() != nil {
 				break
 			}

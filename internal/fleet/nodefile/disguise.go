@@ -101,7 +101,8 @@ func (n *Node) Move(addr netip.AddrPort) (*Node, error) {
 	entry.Addr = addr
 	rand.Read(entry.Secret[:])
 	if cover := CoverSeed(seed, entry.Secret); !n.OwnCertificate() {
-		if entry.Pin = cover.Pin(); n.NameIsMadeUp() {
+		entry.Pin = cover.Pin()
+		if n.NameIsMadeUp() {
 			entry.ServerName = cover.Name()
 		}
 	}

@@ -67,7 +67,8 @@ func (o *Operator) askUntilEnough(whole context.Context, grace time.Duration, as
 		defer mu.Unlock()
 		if enough && err == nil && grace > 0 {
 			widen.Stop()
-			if succeeded++; succeeded == o.quorum() {
+			succeeded++
+			if succeeded == o.quorum() {
 				time.AfterFunc(min(max(grace, time.Since(began)), stragglerWait), cut)
 			} else if succeeded == 1 {
 				time.AfterFunc(max(quorumWait, 4*time.Since(began)), cut)

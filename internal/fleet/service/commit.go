@@ -62,7 +62,8 @@ func (j *job) finish(sums directory.Sums, err error) {
 	if err == nil && lacksAny(sums, j.needs) {
 		err = errNoKeeper
 	}
-	if j.sums = sums; err != nil {
+	j.sums = sums
+	if err != nil {
 		j.err = unavailable(err)
 	}
 	close(j.done)

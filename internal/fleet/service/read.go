@@ -37,7 +37,8 @@ func (s *Service) Read(ctx context.Context, id fleet.AccountID) (snapshot Snapsh
 func (s *Service) snapshot(st state, id fleet.AccountID) (Snapshot, error) {
 	out := Snapshot{Roster: st.roster, Nodes: st.records}
 	err := s.db.During(st.life).View(func(tx *logdb.Tx) (err error) {
-		if out.Registrar, err = s.registrar.Within(tx, st.roster); err != nil {
+		out.Registrar, err = s.registrar.Within(tx, st.roster)
+		if err != nil {
 			return err
 		}
 		out.User, err = out.Registrar.User(id)

@@ -53,7 +53,8 @@ func loadLogins(dir string) (map[netip.Addr]savedLogin, error) {
 func (s *Server) SaveLogin(a *authority.Authority, dir string) (err error) {
 	login := savedLogin{Destination: s.Target.Destination}
 	if s.Target.Identity != "" {
-		if login.Identity, err = filepath.Abs(s.Target.Identity); err != nil {
+		login.Identity, err = filepath.Abs(s.Target.Identity)
+		if err != nil {
 			return err
 		}
 	}

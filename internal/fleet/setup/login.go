@@ -125,7 +125,8 @@ func logIn(ctx context.Context, t Target, args []string) (*login, error) {
 	defer release()
 	l := &login{ssh: exec.CommandContext(ctx, "ssh", slices.Concat(own, args, []string{rootShell})...), inside: inside}
 	l.ssh.Stderr, l.ssh.WaitDelay = t.Messages, time.Second
-	if l.input, err = l.ssh.StdinPipe(); err != nil {
+	l.input, err = l.ssh.StdinPipe()
+	if err != nil {
 		return nil, err
 	}
 	output, err := l.ssh.StdoutPipe()

@@ -92,11 +92,13 @@ func Open(ctx context.Context, t Target, addr netip.Addr) (*Server, error) {
 	}
 	config := parseFacts(string(text))
 	s := &Server{Target: t, Addr: addr, indirect: config["proxyjump"] != nil || config["proxycommand"] != nil}
-	if s.login, err = logIn(ctx, t, args); err != nil {
+	s.login, err = logIn(ctx, t, args)
+	if err != nil {
 		return nil, err
 	}
 	described, err := s.run(describe)
-	if s.facts = parseFacts(described); err == nil && !addr.IsValid() {
+	s.facts = parseFacts(described)
+	if err == nil && !addr.IsValid() {
 		err = s.chooseAddr(ctx, config.at("hostname", 0))
 	}
 	if err != nil {

@@ -122,7 +122,8 @@ func (a *knownSeat) takeTurn(claims []Seat, free int, lost bool) (awaited []Seat
 // fileLocked keeps an application of this exit's, and tells the keepers if it has changed.
 func (m *Meter) fileLocked(id fleet.AccountID, a knownSeat) {
 	if was := m.seats.get(id)[a.ID]; was.Seat != a.Seat || was.distance != ownSeat {
-		if m.noteSeatsLocked(id, ownSeat, a.Seat); m.ask != nil {
+		m.noteSeatsLocked(id, ownSeat, a.Seat)
+		if m.ask != nil {
 			m.ask(id)
 		}
 	}
@@ -140,7 +141,8 @@ func (m *Meter) noteAnswered(sent Seats, by fleet.NodeID, informed bool) {
 		known := m.seats.get(id)
 		for _, s := range seats {
 			if own, ok := known[s.ID]; ok && own.Seat == s {
-				if own.answered = own.answered || informed; !slices.Contains(own.told, by) {
+				own.answered = own.answered || informed
+				if !slices.Contains(own.told, by) {
 					own.told = append(own.told, by)
 				}
 				known[s.ID] = own

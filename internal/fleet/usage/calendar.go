@@ -56,10 +56,12 @@ func (c *calendar) advance(wall time.Time, passed time.Duration, others []time.T
 			next = t
 		}
 	}
-	if c.disputed += passed; votes[monthOf(next)] == 0 && c.disputed >= c.patience(wall) {
+	c.disputed += passed
+	if votes[monthOf(next)] == 0 && c.disputed >= c.patience(wall) {
 		next = wall
 	}
-	if c.now = next; next.Sub(steady).Abs() > shortStop {
+	c.now = next
+	if next.Sub(steady).Abs() > shortStop {
 		c.jumped, c.believed = sheet.HourOf(next), 0
 	}
 	if monthOf(wall) == monthOf(next) {

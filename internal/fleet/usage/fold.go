@@ -224,7 +224,8 @@ func (g *gathering) fetch(ctx context.Context, p *peer, id sheet.ID) error {
 		return err
 	}
 	reply, err := p.call(ctx, g.view, &Request{Fetch: &Fetch{g.shard, id}})
-	if <-p.turn; err != nil {
+	<-p.turn
+	if err != nil {
 		return err
 	}
 	g.k.keys.add(reply.Leaves...)

@@ -229,7 +229,8 @@ func (k *Keeper) changeLocked(h *holding, from source, after sheet.Set) {
 		k.store.remove(&h.sheets[head.ID].slot, head.Size)
 		delete(h.sheets, head.ID)
 	}
-	if put(&h.sets, from, after); len(after.Apart) == 0 {
+	put(&h.sets, from, after)
+	if len(after.Apart) == 0 {
 		delete(h.sets, from)
 	}
 }

@@ -279,7 +279,8 @@ func (k *Keeper) followCalendar() {
 	if turned && was != nil {
 		k.signAll() // in the month that they were counted in
 	}
-	if k.today.Store(is); turned {
+	k.today.Store(is)
+	if turned {
 		k.month.Store(uint32(is.period.From))
 		k.forgetAnswers()
 	}

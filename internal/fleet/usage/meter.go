@@ -107,7 +107,8 @@ func (m *Meter) count(id fleet.AccountID, more Sum, sessions int) {
 		put(&m.pressing, sheet.ShardOf(id), true)
 	}
 	if sessions != 0 {
-		if put(&m.sessions, id, m.sessions[id]+sessions); m.sessions[id] == 0 {
+		put(&m.sessions, id, m.sessions[id]+sessions)
+		if m.sessions[id] == 0 {
 			delete(m.sessions, id)
 		}
 	}

@@ -144,7 +144,8 @@ func (r *Report) All(yield func(fleet.AccountID, sheet.Use) bool) {
 		var fields [3]uint64
 		for i := range fields {
 			n := 0
-			if fields[i], n = binary.Uvarint(rows); n <= 0 {
+			fields[i], n = binary.Uvarint(rows)
+			if n <= 0 {
 				return
 			}
 			rows = rows[n:]

@@ -214,7 +214,8 @@ func (s *store) flush() bool {
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.fault = nil; err != nil {
+	s.fault = nil
+	if err != nil {
 		if len(batch) > 0 {
 			s.fault = fmt.Errorf("accounts' use cannot be stored here: %w", err)
 		}
@@ -316,7 +317,8 @@ func (s *store) close() {
 	s.mu.Lock()
 	s.shared = true
 	s.mu.Unlock()
-	if s.owned = false; s.file != nil {
+	s.owned = false
+	if s.file != nil {
 		s.file.Close()
 	}
 }

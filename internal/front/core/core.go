@@ -66,7 +66,8 @@ func (c *Core) OpenDevice(ctx context.Context, sys system.System, config *client
 	if err != nil {
 		return err
 	}
-	if c.dev, err = device.Open(fd); err != nil {
+	c.dev, err = device.Open(fd)
+	if err != nil {
 		return err
 	}
 	c.system, c.mtu, c.router.Searched = sys, mtu, true

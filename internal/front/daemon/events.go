@@ -76,7 +76,8 @@ func (l *eventLog) Write(line []byte) (int, error) {
 		}
 	}
 	n, err := l.file.Write(line)
-	if l.torn = false; err != nil && n > 0 {
+	l.torn = false
+	if err != nil && n > 0 {
 		end, err := l.file.Seek(0, io.SeekCurrent)
 		l.torn = err != nil || l.file.Truncate(end-int64(n)) != nil
 	}

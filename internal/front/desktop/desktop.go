@@ -125,7 +125,8 @@ func (a *App) saveSettings() error {
 // listen opens the app's one port. If another program has it, the app moves for
 // good, since its user has no flag to give, and browsers remember the port.
 func (a *App) listen() (l *net.TCPListener, err error) {
-	if a.settings, err = loadSettings(a.dir); err != nil {
+	a.settings, err = loadSettings(a.dir)
+	if err != nil {
 		return nil, err
 	}
 	for _, port := range []int{a.settings.Port, 0} {

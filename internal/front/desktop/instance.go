@@ -65,7 +65,8 @@ func ask(ctx context.Context, dir, change string) (i Instance, err error) {
 	if err != nil {
 		return i, err
 	}
-	if resp.Body.Close(); resp.StatusCode != http.StatusOK {
+	resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
 		err = errors.New(resp.Status)
 	}
 	return i, err

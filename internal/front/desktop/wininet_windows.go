@@ -106,7 +106,8 @@ func (Windows) SetProxy(connection string, p Proxy) (err error) {
 	list := newOptionList(connection, perConnFlags)
 	list.options.flags = uint64(p.Flags)
 	for i, field := range []string{p.Server, p.Bypass, p.Script} {
-		if list.options.texts[i].text, err = windows.UTF16PtrFromString(field); err != nil {
+		list.options.texts[i].text, err = windows.UTF16PtrFromString(field)
+		if err != nil {
 			return err
 		}
 	}

@@ -64,7 +64,8 @@ func (l *bufferLoan) init(from *lender, resize func(int64, bool)) {
 func (l *bufferLoan) moved(n int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.bytes += n; l.bytes < l.fastBytes || l.closed {
+	l.bytes += n
+	if l.bytes < l.fastBytes || l.closed {
 		return
 	}
 	fast := time.Duration(now()-l.start) < l.fastPeriod

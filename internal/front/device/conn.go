@@ -99,7 +99,8 @@ func (c *conn) unread(p []byte) {
 }
 
 func (c *conn) setPackedLocked(p []byte) {
-	if c.packed = p; len(p) == 0 {
+	c.packed = p
+	if len(p) == 0 {
 		c.packed = nil
 	}
 	c.hasPacked.Store(len(p) > 0)

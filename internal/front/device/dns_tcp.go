@@ -146,7 +146,8 @@ func (d *dnsStream) finish() {
 	if d.far != nil {
 		_ = d.far.CloseWrite()
 		_ = d.far.SetReadDeadline(time.Now().Add(lastReplyWait))
-		if d.replies.Wait(); d.whole {
+		d.replies.Wait()
+		if d.whole {
 			d.far.Close()
 		} else {
 			_ = d.far.Abort()

@@ -107,7 +107,8 @@ func (l *link) write() {
 	defer close(l.flushed)
 	bufs := [][]byte{make([]byte, headroom+l.MTU())}
 	for job := <-l.out; job != (outgoing{}); job = <-l.out {
-		if bufs[0] = l.appendPacket(bufs[0][:headroom], job); len(bufs[0]) > headroom {
+		bufs[0] = l.appendPacket(bufs[0][:headroom], job)
+		if len(bufs[0]) > headroom {
 			_, _ = l.dev.Write(bufs, headroom) // a failure is a lost packet; run notices a dead device
 		}
 	}

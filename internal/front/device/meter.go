@@ -101,7 +101,8 @@ func (m *meter) inbound(segment header.TCP) {
 		m.finArrived = end
 	}
 	if size > 0 && size < shortSegment && m.pack != nil {
-		if m.short++; m.short%shortRun == 0 {
+		m.short++
+		if m.short%shortRun == 0 {
 			go m.pack()
 		}
 	}

@@ -18,7 +18,8 @@ type rawDevice struct {
 }
 
 func (d rawDevice) Read(bufs [][]byte, sizes []int, offset int) (n int, err error) {
-	if sizes[0], err = transfer(d.file.Read, unix.SYS_READ, bufs[0][offset:]); err != nil {
+	sizes[0], err = transfer(d.file.Read, unix.SYS_READ, bufs[0][offset:])
+	if err != nil {
 		return 0, os.NewSyscallError("read", err)
 	}
 	return 1, nil

@@ -122,7 +122,8 @@ func (r *Registry) Add(name, endpoint string, now time.Time) (file string, err e
 		return "", fmt.Errorf("a gateway has at most %d devices; remove one first", MaxDevices)
 	}
 	if endpoint != "" {
-		if r.Endpoint, err = parseEndpoint(endpoint); err != nil {
+		r.Endpoint, err = parseEndpoint(endpoint)
+		if err != nil {
 			return "", err
 		}
 	}

@@ -100,7 +100,8 @@ func (h *Hop) openPort(ctx context.Context, listener net.ListenConfig, addr neti
 	if !udp {
 		return nil
 	}
-	if p.udp, err = udpio.ListenWith(listener, addr.String()); err != nil {
+	p.udp, err = udpio.ListenWith(listener, addr.String())
+	if err != nil {
 		return err
 	}
 	udpio.AnswerAsDialled([]*udpio.Conn{p.udp})

@@ -99,12 +99,14 @@ func (b *body) readPiece(p []byte) (n int, err error) {
 // readFraming reads the end of a chunk, or the start of one, or the last with its trailer.
 func (b *body) readFraming() error {
 	line, err := b.from.readChunkLine()
-	if b.framing = line; err != nil {
+	b.framing = line
+	if err != nil {
 		return err
 	}
 	line = line[:len(line)-2]
 	if b.inChunk {
-		if b.inChunk = false; len(line) > 0 {
+		b.inChunk = false
+		if len(line) > 0 {
 			return errChunk
 		}
 		return nil
@@ -114,7 +116,8 @@ func (b *body) readFraming() error {
 	if err != nil {
 		return errChunk
 	}
-	if b.left, b.inChunk = int64(size), size > 0; b.inChunk {
+	b.left, b.inChunk = int64(size), size > 0
+	if b.inChunk {
 		return nil
 	}
 	trailer := head{line: string(line)}

@@ -49,7 +49,8 @@ func (x *exchange) run(ctx context.Context) bool {
 	go x.send(request)
 
 	resp, err := x.awaitResponse()
-	if x.answered.Store(true); err != nil {
+	x.answered.Store(true)
+	if err != nil {
 		return x.fail(err)
 	}
 	if resp.StatusCode == http.StatusSwitchingProtocols {
@@ -71,7 +72,8 @@ func (x *exchange) run(ctx context.Context) bool {
 	}
 	// An application that has lost its upload must learn so, from the answer or a reset.
 	// It gets the connection's end only once the upload has arrived.
-	if x.vouched = accepted && x.req.ContentLength != 0; x.vouched && !keepAlive {
+	x.vouched = accepted && x.req.ContentLength != 0
+	if x.vouched && !keepAlive {
 		go x.passEnd(request.body)
 	} else if !keepAlive {
 		_ = x.app.CloseWrite()

@@ -79,7 +79,8 @@ func (s *Server) serveRequest(ctx context.Context, x *exchange) bool {
 	if n, limited := req.hopsLeft(); limited && n == 0 {
 		return refuse(c, http.StatusNotImplemented, "Max-Forwards ends the request at this proxy.")
 	}
-	if x.to = to; req.Method != http.MethodConnect && x.kept.resume(x) {
+	x.to = to
+	if req.Method != http.MethodConnect && x.kept.resume(x) {
 		return x.run(ctx)
 	}
 	far, err := c.Dial(ctx, s.Network, to)

@@ -59,7 +59,8 @@ func (ks kept) resume(x *exchange) bool {
 		k.end()
 		return false
 	}
-	if x.pair, k.idle = k.idle.Resume(), nil; x.pair != nil {
+	x.pair, k.idle = k.idle.Resume(), nil
+	if x.pair != nil {
 		x.far, x.resumed, k.proven = k.far, true, true
 	}
 	return x.resumed

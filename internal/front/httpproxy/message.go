@@ -87,7 +87,8 @@ func (r response) message(from *reader, req request, connection string) message 
 	}
 	code, reason, _ := strings.Cut(strings.ReplaceAll(r.Status, "\r", " "), " ") // a program may take a bare CR for a line's end
 	m := newMessage("HTTP/1.1 "+code+" "+reason, r.head, newBody(from, length), connection)
-	if m.body.bare = !req.ProtoAtLeast(1, 1); length < 0 && !m.body.bare {
+	m.body.bare = !req.ProtoAtLeast(1, 1)
+	if length < 0 && !m.body.bare {
 		m.addChunks = length == untilEnd
 		m.addCodings(r.head)
 	}

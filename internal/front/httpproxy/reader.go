@@ -86,7 +86,8 @@ func (r *reader) limit(read func(*textproto.Reader) error) error {
 
 func (r *reader) readHead() (h head, err error) {
 	err = r.limit(func(lines *textproto.Reader) (err error) {
-		if h.line, err = lines.ReadLine(); err != nil {
+		h.line, err = lines.ReadLine()
+		if err != nil {
 			return err
 		}
 		return h.readFields(lines)
@@ -127,7 +128,8 @@ type request struct {
 }
 
 func (r *reader) readRequest() (req request, err error) {
-	if req.head, err = r.readHead(); err != nil {
+	req.head, err = r.readHead()
+	if err != nil {
 		return req, err
 	}
 	words := strings.Split(req.head.line, " ")
@@ -146,7 +148,8 @@ func (r *reader) readRequest() (req request, err error) {
 	if err := r.putBack(head{strings.Join(words, " "), req.head.fields}); err != nil {
 		return req, err
 	}
-	if req.Request, err = http.ReadRequest(r.Reader); err != nil {
+	req.Request, err = http.ReadRequest(r.Reader)
+	if err != nil {
 		return req, err
 	}
 	// RFC 9112, section 6.1. Given HTTP/1.0, net/http would just ignore the coding.
@@ -166,7 +169,8 @@ type response struct {
 }
 
 func (r *reader) readResponse(req request) (resp response, err error) {
-	if resp.head, err = r.readHead(); err != nil {
+	resp.head, err = r.readHead()
+	if err != nil {
 		return resp, err
 	}
 	for i, f := range resp.head.fields { // RFC 9112, section 5.1
@@ -180,7 +184,8 @@ func (r *reader) readResponse(req request) (resp response, err error) {
 	if err := r.putBack(resp.head); err != nil {
 		return resp, err
 	}
-	if resp.Response, err = http.ReadResponse(r.Reader, req.Request); err != nil {
+	resp.Response, err = http.ReadResponse(r.Reader, req.Request)
+	if err != nil {
 		return resp, err
 	}
 	switch {

@@ -104,12 +104,14 @@ func (s search) probe(ctx context.Context, forwarder netip.AddrPort, forwarders 
 		case <-ctx.Done():
 			return last, isPassedOn
 		case <-lost:
-			if tries++; tries > probeTries || s.sendProbe(ctx, forwarder, forwarders, events) != nil {
+			tries++
+			if tries > probeTries || s.sendProbe(ctx, forwarder, forwarders, events) != nil {
 				return last, false
 			}
 			lost = time.After(probeWait)
 		case <-resend: // a copy, by which a stub resolver tells a forwarder to try another upstream
-			if copies++; copies <= probeTries {
+			copies++
+			if copies <= probeTries {
 				_, _ = stalled.conn.Write(stalled.query)
 			}
 		case e := <-events:
@@ -140,10 +142,12 @@ func (s search) sendProbe(ctx context.Context, forwarder netip.AddrPort, forward
 		_, domain, _ = strings.Cut(domain, ".")
 	}
 	name, p := strings.ToLower(rand.Text()+"."+domain), &probe{search: s, forwarders: forwarders, events: events}
-	if p.query, err = dnsstub.Query(name, dnsmessage.TypeA); err != nil {
+	p.query, err = dnsstub.Query(name, dnsmessage.TypeA)
+	if err != nil {
 		return err
 	}
-	if p.conn, err = s.dial(ctx, "udp", forwarder.String()); err != nil {
+	p.conn, err = s.dial(ctx, "udp", forwarder.String())
+	if err != nil {
 		return err
 	}
 	s.probes.Store(name, p)

@@ -15,7 +15,8 @@ func (t *standIns) noteDatagram(to dest.Addr) {
 	defer t.mu.Unlock()
 	if e := t.byName[to.Name]; e != nil {
 		s := e.Value.(*standIn)
-		if s.anyDatagram = time.Now(); to.Port >= wellKnownPorts {
+		s.anyDatagram = time.Now()
+		if to.Port >= wellKnownPorts {
 			s.datagram = s.anyDatagram
 		}
 	}

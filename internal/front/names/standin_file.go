@@ -75,7 +75,8 @@ func (t *standIns) readLocked(line string) {
 	case "days":
 		days, _ := base64.RawStdEncoding.DecodeString(rest)
 		for i := range min(len(days)/2, len(t.lastUsedLocked())) {
-			if t.lastUsed[i] = binary.BigEndian.Uint16(days[2*i:]); t.lastUsed[i] == inUse {
+			t.lastUsed[i] = binary.BigEndian.Uint16(days[2*i:])
+			if t.lastUsed[i] == inUse {
 				t.lastUsed[i] = today() // until its own line is read
 			}
 		}

@@ -101,7 +101,8 @@ func (p *place) stir() {
 func (p *place) pass(at int, held func() []byte) {
 	block := byte(at / perBlock)
 	isNew := block != p.stored.Block || p.saving == nil
-	if p.stored.Block, p.next = block, (at+1)%len(p.order); p.path == "" || !isNew {
+	p.stored.Block, p.next = block, (at+1)%len(p.order)
+	if p.path == "" || !isNew {
 		return
 	}
 	p.stored.Held = held()
@@ -124,7 +125,8 @@ func (s storedPlace) save(path string) {
 	if statefile.Save(path, placeVersion, s) == nil || statefile.Overwrite(path, placeVersion, s) == nil {
 		return
 	}
-	if s.Held = nil; statefile.Overwrite(path, placeVersion, s) != nil {
+	s.Held = nil
+	if statefile.Overwrite(path, placeVersion, s) != nil {
 		_ = os.Remove(path) // on a disk that is read-only, the next run does not trust it
 	}
 }

@@ -120,7 +120,8 @@ func (p *phone) load() {
 		p.tellFailure(err)
 	}
 	var err error
-	if p.link, err = core.ReadInvite(filepath.Join(p.StateDir, core.InviteFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	p.link, err = core.ReadInvite(filepath.Join(p.StateDir, core.InviteFile))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		p.tellFailure(err)
 	}
 }
@@ -175,7 +176,8 @@ func (p *phone) carry(ctx context.Context) (err error) {
 	}
 	if p.keeper == nil {
 		p.system.forgetChanges()
-		if p.keeper, err = core.StartClient(ctx, config); err != nil {
+		p.keeper, err = core.StartClient(ctx, config)
+		if err != nil {
 			shared.Close()
 			return err
 		}
@@ -198,7 +200,8 @@ func (p *phone) stopServing() {
 }
 
 func (p *phone) stopClient() {
-	if p.stopServing(); p.keeper == nil {
+	p.stopServing()
+	if p.keeper == nil {
 		return
 	}
 	p.domestic.Close()

@@ -45,7 +45,8 @@ func listen(ctx context.Context, name string) (<-chan received, error) {
 func readRequests(ctx context.Context, listener *net.UnixListener, pass func(received)) error {
 	_ = listener.SetDeadline(time.Now().Add(acceptWait)) // if it is closed, Accept says so
 	conn, err := acceptOwn(listener)
-	if listener.Close(); err != nil {
+	listener.Close()
+	if err != nil {
 		return err
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })

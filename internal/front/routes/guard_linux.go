@@ -168,7 +168,8 @@ func (g *Guard) hold(l layout) error {
 	if err != nil {
 		return err
 	}
-	if g.held, err = holdTable(l, inputChain(relay.port), relay.chain(), noNATChain(), hopLimitChain()); err != nil {
+	g.held, err = holdTable(l, inputChain(relay.port), relay.chain(), noNATChain(), hopLimitChain())
+	if err != nil {
 		return errors.Join(err, relay.close())
 	}
 	g.closers = append(g.closers, relay.close)

@@ -35,7 +35,8 @@ func holdTable(l layout, extra ...chain) (*heldTable, error) {
 	h := &heldTable{extra: extra}
 	keep := func(socket *netlink.Conn) error { h.socket = socket; return nft.MakeOwned(socket, held) }
 	var err error
-	if h.conn, err = nftables.New(nftables.AsLasting(), nftables.WithSockOptions(nft.Widen, keep)); err != nil {
+	h.conn, err = nftables.New(nftables.AsLasting(), nftables.WithSockOptions(nft.Widen, keep))
+	if err != nil {
 		return nil, fmt.Errorf("a table that no other program can flush needs Linux 5.12: %w", err)
 	}
 	_ = h.socket.SetDeadline(time.Now().Add(checkEvery))

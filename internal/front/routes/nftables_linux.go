@@ -76,7 +76,8 @@ func replace(c *nftables.Conn, table *nftables.Table, chains []chain) error {
 		return nil
 	}
 	c.AddTable(table) // or deleting a missing one would be an error
-	if c.DelTable(table); chains != nil {
+	c.DelTable(table)
+	if chains != nil {
 		c.AddTable(table)
 	}
 	return fill(c, table, chains)

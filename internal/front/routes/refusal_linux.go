@@ -53,11 +53,13 @@ func (g *Guard) Warning() string {
 		if now.passed != last.passed || now.offered < last.offered { // the second, if the table has been made anew
 			last = now
 		}
-		if latest[name] = last; now.offered > 0 && now.passed == 0 || now.offered >= last.offered+refusedInARow {
+		latest[name] = last
+		if now.offered > 0 && now.passed == 0 || now.offered >= last.offered+refusedInARow {
 			refused = append(refused, name)
 		}
 	}
-	if g.refusals.last = latest; len(refused) == 0 {
+	g.refusals.last = latest
+	if len(refused) == 0 {
 		return ""
 	}
 	return fmt.Sprintf("this machine's firewall does not forward from %s to %s, so hosts there are offline; allow that, as by adding %[2]s to its WAN zone",

@@ -39,7 +39,8 @@ func listenForLookUps() (*lookUpRelay, error) {
 		if err == nil {
 			return &lookUpRelay{udp, tcp, uint16(port), make(chan struct{}, maxRelayed)}, nil
 		}
-		if tcp.Close(); !errors.Is(err, unix.EADDRINUSE) {
+		tcp.Close()
+		if !errors.Is(err, unix.EADDRINUSE) {
 			return nil, err
 		}
 	}

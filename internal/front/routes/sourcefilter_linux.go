@@ -37,7 +37,8 @@ func markingChains(knowsSockets bool) []chain {
 	saveMark := []expr.Any{&expr.Ct{Key: expr.CtKeyMARK, Register: 1, SourceRegister: true}} // from the register
 	// Another firewall may give each outgoing packet its flow's mark, or a mark of its own. So the flow has ours before that, and the packet again after.
 	again := filter("mark_again", nftables.ChainHookOutput, nftables.ChainPolicyAccept, []rule{accept("the client's own", flowIsMarked(), setMark(markBytes))})
-	if again.Type = nftables.ChainTypeRoute; knowsSockets { // it may have changed the flow's too
+	again.Type = nftables.ChainTypeRoute
+	if knowsSockets { // it may have changed the flow's too
 		again.rules = append(again.rules, accept("those of its sockets", equals(markBytes, socketsMark), setMark(markBytes)))
 	}
 	return []chain{

@@ -83,7 +83,8 @@ func (f family) fencePrivate(on bool) (err error) {
 	for _, p := range privateRanges {
 		route := &netlink.Route{Dst: ipNet(p.Addr(), p.Bits()), Type: unix.RTN_UNREACHABLE, Priority: lastResort + mark}
 		marked := only(p, f.localRule())
-		if marked.Priority = earlyPriority; p.Addr().BitLen() != f.address.BitLen() {
+		marked.Priority = earlyPriority
+		if p.Addr().BitLen() != f.address.BitLen() {
 			continue
 		} else if on {
 			err = errors.Join(err, netlink.RouteReplace(route), addRules(marked))

@@ -76,7 +76,8 @@ func (l *list) add(line string) error {
 	if err != nil {
 		return err
 	}
-	if l.clash = l.clash || line == "payload:"; line == "payload:" || line == "---" || strings.HasPrefix(line, "[Adblock") {
+	l.clash = l.clash || line == "payload:"
+	if line == "payload:" || line == "---" || strings.HasPrefix(line, "[Adblock") {
 		return nil
 	}
 	entry := unquote(line)

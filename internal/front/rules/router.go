@@ -98,7 +98,8 @@ func (r *Router) Associate(ctx context.Context, receive front.Receiver) (front.A
 	a.open[Tunnel] = func() (front.Association, error) { return a.tunnel.Associate(ctx, receive) }
 	a.open[Direct] = func() (front.Association, error) { return r.Direct.Associate(ctx, receive) }
 	if _, err := a.way(Tunnel); err != nil {
-		if r.once.Do(func() { r.anyDirect = r.Rules.Default == Direct || r.Rules.Has(Direct) }); !r.anyDirect && r.Rules.fallback() == nil {
+		r.once.Do(func() { r.anyDirect = r.Rules.Default == Direct || r.Rules.Has(Direct) })
+		if !r.anyDirect && r.Rules.fallback() == nil {
 			return nil, err
 		}
 	}

@@ -198,7 +198,8 @@ func (s *Set) addRange(action Action, p netip.Prefix) {
 	if s.ranges == nil {
 		s.ranges = make(map[rangeKey]Action)
 	}
-	if s.ranges[keyOf(p)] = action; action != Direct {
+	s.ranges[keyOf(p)] = action
+	if action != Direct {
 		s.guards4, s.guards6 = s.guards4 || p.Addr().Is4(), s.guards6 || p.Addr().Is6()
 	}
 	if i, found := slices.BinarySearch(s.lengths, p.Bits()); !found {

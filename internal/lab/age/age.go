@@ -82,7 +82,8 @@ func Fleet(ctx context.Context, a *authority.Authority, exits []Exit, o Options,
 		return r, errors.New("the network has no exit")
 	}
 	for i, e := range exits {
-		if exits[i].node, err = nodefile.Load(e.File, fleet.RoleExit); err != nil {
+		exits[i].node, err = nodefile.Load(e.File, fleet.RoleExit)
+		if err != nil {
 			return r, err
 		}
 	}

@@ -181,7 +181,8 @@ func runTrials(ctx context.Context, trials []*Trial, parallel int, dir string, p
 		mu.Lock()
 		defer mu.Unlock()
 		outcome := "done"
-		if finished++; err != nil {
+		finished++
+		if err != nil {
 			t.Error, outcome = err.Error(), "FAILED"
 		}
 		if ctx.Err() == nil {

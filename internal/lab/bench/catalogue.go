@@ -138,7 +138,8 @@ func links() []Scenario {
 	for i := range list {
 		s := &list[i]
 		s.About, s.mix, s.duration = cmp.Or(s.About, mainJob), cmp.Or(s.mix, load.MainJob), cmp.Or(s.duration, time.Minute)
-		if s.idle, s.figures = 10*time.Second, linkFigures; s.peers == nil {
+		s.idle, s.figures = 10*time.Second, linkFigures
+		if s.peers == nil {
 			s.peers = linkPeers
 		}
 	}

@@ -65,7 +65,8 @@ func (g *Group) String() string { return fmt.Sprintf("%s-%s-%d-%d", People, g.Tu
 // draw gives the group its people and their network, which are the same for every tunnel.
 func (g *Group) draw(profile string, users int, length time.Duration) (err error) {
 	config := testbed.NetworkConfig{}
-	if config.Policy, err = middlebox.Parse(profile); err != nil {
+	config.Policy, err = middlebox.Parse(profile)
+	if err != nil {
 		return err
 	}
 	var visits []people.Visit

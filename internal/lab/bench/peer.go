@@ -85,7 +85,8 @@ func (r *peerRun) startServers(ctx context.Context, link middlebox.Link, s Scena
 		Secret: fmt.Sprintf("%x-%x-%x-%x-%x", id[:4], id[4:6], id[6:8], id[8:10], id[10:]), ServerName: cmp.Or(s.serverName, "bench.test"),
 	}
 	r.settings.describe(link, s)
-	if r.pems, err = selfSigned(r.settings.ServerName); err != nil {
+	r.pems, err = selfSigned(r.settings.ServerName)
+	if err != nil {
 		return err
 	}
 	host := r.rig.OriginHost

@@ -67,7 +67,8 @@ func (t *Trial) String() string { return fmt.Sprintf("%s-%s-%d", t.Scenario, t.T
 
 func (t *Trial) run(ctx context.Context, dir string) (err error) {
 	s := t.scenario
-	if t.policy, err = middlebox.Parse(s.Network); err != nil {
+	t.policy, err = middlebox.Parse(s.Network)
+	if err != nil {
 		return err
 	}
 	config := testbed.NetworkConfig{Policy: t.policy, Seed: t.Seed, Relays: s.relays, Dir: dir, Phones: t.tunnel.onPhone}
@@ -80,7 +81,8 @@ func (t *Trial) run(ctx context.Context, dir string) (err error) {
 	t.first, t.born = config.Subscriber(1), began
 	t.link = t.policy.LinkOf(t.Seed, t.first)
 	s.mix = s.mixOn(t.link)
-	if t.scenario = s; s.direct {
+	t.scenario = s
+	if s.direct {
 		config.Attachment = testbed.Direct
 	}
 	r, err := t.tunnel.setUp(ctx, config, s)
@@ -194,7 +196,8 @@ func (t *Trial) connect(ctx context.Context, r *rig) (*load.User, error) {
 	if err != nil {
 		return nil, err
 	}
-	if c.user.OneWay = t.link.RTT / 2; t.scenario.newcomer {
+	c.user.OneWay = t.link.RTT / 2
+	if t.scenario.newcomer {
 		return c.user, nil
 	}
 	first, cancel := context.WithTimeout(ctx, warmUp)

@@ -64,7 +64,8 @@ func FindTunnel(word string) (t Tunnel, err error) {
 		t.Name = name
 		t.binary, err = findProgram(binary)
 	default:
-		if t.peer, err = readPeer(word); err != nil {
+		t.peer, err = readPeer(word)
+		if err != nil {
 			return t, err
 		}
 		t.Name = t.peer.Name

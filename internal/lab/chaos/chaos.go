@@ -93,7 +93,8 @@ func Run(ctx context.Context, c Config) (*Result, error) {
 	c.Crowded = true
 	c.ExitFlags = append([]string{"--drain-time", schedule.DrainTime.String()}, c.ExitFlags...)
 	r := &run{Config: c, targets: map[string]*target{}, lastNAT: netip.MustParseAddr("198.19.128.0")}
-	if r.bed, err = testbed.Start(ctx, c.Config); err != nil {
+	r.bed, err = testbed.Start(ctx, c.Config)
+	if err != nil {
 		return nil, err
 	}
 	if err := errors.Join(r.startHelpers(), r.addTargets(ctx, stepping)); err != nil {
@@ -145,7 +146,8 @@ func (r *run) addTargets(ctx context.Context, stepping string) error {
 		t := &target{Node: c.Node, subscriber: c.Host.Addr}
 		r.targets[c.Name] = t
 		if stepping != "" {
-			if t.clock, err = NewClock(c, stepping, r.bed.History); err != nil {
+			t.clock, err = NewClock(c, stepping, r.bed.History)
+			if err != nil {
 				return err
 			}
 		}

@@ -30,10 +30,12 @@ func newProbe(n *testbed.Network) (p probe, err error) {
 	if _, err := n.Box.Fault("set relay." + addr + ".freeze=false"); err != nil {
 		return p, err
 	}
-	if p.far, err = n.OriginHost.ListenPacket("udp", addr); err != nil {
+	p.far, err = n.OriginHost.ListenPacket("udp", addr)
+	if err != nil {
 		return p, err
 	}
-	if p.near, err = h.Dial(context.Background(), "udp", addr); err != nil {
+	p.near, err = h.Dial(context.Background(), "udp", addr)
+	if err != nil {
 		return p, errors.Join(err, p.far.Close())
 	}
 	return p, nil

@@ -151,7 +151,8 @@ func newClient(recs records, shared faults, dests map[uint64]record) *client {
 	}}
 	byTime(c.flows)
 	for _, list := range [][]record{c.streams, c.calls, c.events} {
-		if byTime(list); len(list) > 0 {
+		byTime(list)
+		if len(list) > 0 {
 			c.lastSeen = later(c.lastSeen, list[len(list)-1].Time)
 		}
 	}

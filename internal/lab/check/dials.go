@@ -70,7 +70,8 @@ func (c *client) findDisconnections() (list []span) {
 			up[k] = true
 			end(r.Time)
 		case up[k] && (e.Name == evAbandoned || e.Name == evClosed):
-			if delete(up, k); len(up) == 0 {
+			delete(up, k)
+			if len(up) == 0 {
 				list = append(list, span{r.Time, never, r})
 			}
 		}
@@ -87,7 +88,8 @@ func (c *client) checkDials(j *judge) {
 	for _, o := range c.openings {
 		all = append(all, o.record)
 		if change := o.change.UnixNano(); c.excuses(o, excused[change]) {
-			if excused[change]++; excused[change] == 1 {
+			excused[change]++
+			if excused[change] == 1 {
 				firstExcused = o.Time
 			}
 			j.Excused++

@@ -44,7 +44,8 @@ func (c *client) checkNeeded(j *judge, old term, failover record) {
 		felt := old.felt(s)
 		return !c.deafThrough(felt.from, earlier(felt.to, failover.Time)) && !c.sleptThrough(felt) && !c.isBlip(old, s)
 	}
-	if j.count(p3Needed, 1); !slices.ContainsFunc(c.hit([]term{old}, from, failover.Time, hidesFromRelay), hides) {
+	j.count(p3Needed, 1)
+	if !slices.ContainsFunc(c.hit([]term{old}, from, failover.Time, hidesFromRelay), hides) {
 		j.fail(p3Needed, []record{failover}, "the session failed over from a healthy exit")
 	}
 }
@@ -194,7 +195,8 @@ func (c *client) checkFailoverDials(j *judge, old term, failover record) {
 			return // this failover shows nothing either way
 		}
 	}
-	if j.count(p3NoDial, 1); dialled {
+	j.count(p3NoDial, 1)
+	if dialled {
 		j.fail(p3NoDial, []record{fault.by, dial, failover}, "the client dialled during a failover, with all its carriers intact")
 	}
 }

@@ -94,7 +94,8 @@ func (j *judge) fail(id string, evidence []record, format string, args ...any) {
 // failIn is fail for a violation that may have come in a hardship.
 func (j *judge) failIn(h Hardship, id string, evidence []record, format string, args ...any) {
 	v, e := j.clauses[id], Example{j.client, fmt.Sprintf(format, args...), slices.Clone(evidence), h}
-	if v.Violations++; h != "" {
+	v.Violations++
+	if h != "" {
 		e.What += " (" + string(h) + ")"
 	}
 	if j.each != nil {

@@ -108,7 +108,8 @@ func Run(ctx context.Context, c Config) (Result, error) {
 		var today Day
 		for round := range c.Rounds {
 			part := func(daily int) int { return daily*(round+1)/c.Rounds - daily*round/c.Rounds }
-			if w.now = time.Duration(d)*day + time.Duration(round)*day/time.Duration(c.Rounds); w.now > 0 {
+			w.now = time.Duration(d)*day + time.Duration(round)*day/time.Duration(c.Rounds)
+			if w.now > 0 {
 				w.enrol(part(c.Newcomers), part(c.Enrolling), cells.Newcomer)
 			}
 			today.Bought += w.distribute(c.PerDay - today.Bought)
@@ -122,7 +123,8 @@ func Run(ctx context.Context, c Config) (Result, error) {
 		}
 	}
 	for _, a := range w.table.Troubled() {
-		if result.Troubled++; !w.hostile[a] {
+		result.Troubled++
+		if !w.hostile[a] {
 			result.Wronged++
 		}
 	}
@@ -135,7 +137,8 @@ func (w *world) clock() cells.Time { return w.now + peace*day }
 func (w *world) enrol(honest, hostile int, class cells.Class) {
 	for left := honest + hostile; left > 0; left-- {
 		a, isAgent := w.table.Enrol(class), w.rng.IntN(left) < hostile
-		if w.hostile = append(w.hostile, isAgent); isAgent {
+		w.hostile = append(w.hostile, isAgent)
+		if isAgent {
 			hostile--
 			w.agents = append(w.agents, &Agent{account: a, Draw: w.rng.Float64(), Enrolled: w.now})
 		}

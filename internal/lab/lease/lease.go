@@ -35,7 +35,8 @@ func New() (*Lease, error) {
 	for i := range leases {
 		l := &Lease{number: (start + i) % leases}
 		var err error
-		if l.claim, err = net.Listen("tcp", netip.AddrPortFrom(localhost, l.Port()+width-1).String()); err != nil {
+		l.claim, err = net.Listen("tcp", netip.AddrPortFrom(localhost, l.Port()+width-1).String())
+		if err != nil {
 			continue
 		}
 		if isFree(l.Port()) && isFree(l.Port()+1) && isFree(l.Port()+2) {

@@ -50,7 +50,8 @@ func (w Wait) MarshalJSON() ([]byte, error) {
 func (w *Wait) UnmarshalJSON(b []byte) error {
 	var ms *float64
 	err := json.Unmarshal(b, &ms)
-	if *w = Failed; ms != nil {
+	*w = Failed
+	if ms != nil {
 		*w = Wait(math.Round(*ms * float64(time.Millisecond)))
 	}
 	return err
@@ -74,7 +75,8 @@ const EnoughForP99 = 1000
 func Summarize(samples []Sample) Waits {
 	waits, failed := make([]Wait, len(samples)), 0
 	for i, s := range samples {
-		if waits[i] = s.Wait; s.Wait == Failed {
+		waits[i] = s.Wait
+		if s.Wait == Failed {
 			failed++
 		}
 	}

@@ -142,7 +142,8 @@ func (e *Engine) judge(now time.Time, p *Packet) Verdict {
 	if cause != "" {
 		return Verdict{Cause: cause}
 	}
-	if e.spend(now, f, p); f.frozen.covers(now, p.Dir) {
+	e.spend(now, f, p)
+	if f.frozen.covers(now, p.Dir) {
 		return Verdict{Cause: CauseFrozen}
 	}
 	at := e.arrival(now, out, f, p)
@@ -250,7 +251,8 @@ func (e *Engine) spend(now time.Time, f *flow, p *Packet) {
 		return
 	}
 	f.bytesLeft -= int64(p.Payload)
-	if f.packetsLeft--; rules.FreezeACKs {
+	f.packetsLeft--
+	if rules.FreezeACKs {
 		f.packetsLeft -= int64(p.Unseen)
 	}
 	if (f.bytesLeft < 0 || f.packetsLeft < 0) && !rules.spares(f) {

@@ -109,7 +109,8 @@ func (f *Fault) set(key, value string) (err error) {
 			err = errors.New("want a share above zero")
 		}
 	case "relay":
-		if f.Relay = value; value != Busiest && !namesRelay(value) {
+		f.Relay = value
+		if value != Busiest && !namesRelay(value) {
 			err = errors.New("want busiest, a relay's number, or its address and port")
 		}
 	case "flow":

@@ -38,7 +38,8 @@ func (e *Engine) track(now time.Time, p *Packet) *flow {
 			e.emit(now, f.event(EventFlowSent))
 		}
 		split := f.hello.Split
-		if f.inspect(p); f.hello.Split != split && f.sub.rules.blocks(f) {
+		f.inspect(p)
+		if f.hello.Split != split && f.sub.rules.blocks(f) {
 			e.review(now, f)
 		}
 	}
@@ -193,7 +194,8 @@ func (e *Engine) review(now time.Time, f *flow) {
 		f.shut[d] = cause != ""
 		released := f.releasing(now, Dir(d))
 		f.releases[d] = slices.DeleteFunc(f.releases[d], func(at time.Time) bool { return !now.Before(at) })
-		if opened[d], closed[d] = was && (released || !f.shut[d]), f.shut[d] && (released || !was); closed[d] {
+		opened[d], closed[d] = was && (released || !f.shut[d]), f.shut[d] && (released || !was)
+		if closed[d] {
 			frozen.Cause = cmp.Or(frozen.Cause, cause)
 		}
 	}

@@ -84,7 +84,8 @@ func (l *Link) set(key, value string) error {
 	case "drift":
 		ppm, ok := strings.CutSuffix(value, "ppm")
 		n, err := strconv.ParseFloat(ppm, 64)
-		if l.Drift = n / 1e6; !ok || err != nil || !(math.Abs(l.Drift) <= maxDrift) {
+		l.Drift = n / 1e6
+		if !ok || err != nil || !(math.Abs(l.Drift) <= maxDrift) {
 			return errors.New("want parts in a million, such as 100ppm or -100ppm, up to 10000ppm")
 		}
 		return nil
@@ -125,7 +126,8 @@ func (l *Link) check() error {
 
 // setRecording also sets the mean rate, which a later setting may scale.
 func (l *Link) setRecording(d Dir, path string) (err error) {
-	if l.Recording[d] = (Recording{}); path != "none" {
+	l.Recording[d] = (Recording{})
+	if path != "none" {
 		l.Recording[d].Path = path
 		l.Recording[d].trace, l.Rate[d], err = trace.Read(path)
 	}
@@ -133,7 +135,8 @@ func (l *Link) setRecording(d Dir, path string) (err error) {
 }
 
 func parseAlgorithm(dst *neighbour.Algorithm, s string) error {
-	if *dst = neighbour.Algorithm(s); *dst != neighbour.CUBIC && *dst != neighbour.BBR && *dst != eitherAlgorithm {
+	*dst = neighbour.Algorithm(s)
+	if *dst != neighbour.CUBIC && *dst != neighbour.BBR && *dst != eitherAlgorithm {
 		return errors.New("want cubic, bbr or either, joined by + for several")
 	}
 	return nil
@@ -179,7 +182,8 @@ func (p *Policy) LinkOf(seed uint64, subscriber netip.Addr) Link {
 	}
 	l.Queue, l.RTT = between(l.Queue, most.Queue, rng.Float64()), between(l.RTT, most.RTT, rng.Float64())
 	l.TraceFrom = between(l.TraceFrom, most.TraceFrom, rng.Float64())
-	if l.Neighbours = nil; rng.Float64() < p.NeighbourShare {
+	l.Neighbours = nil
+	if rng.Float64() < p.NeighbourShare {
 		for _, a := range p.Neighbours {
 			if drawn := [...]neighbour.Algorithm{neighbour.CUBIC, neighbour.BBR}[rng.IntN(2)]; a == eitherAlgorithm {
 				a = drawn

@@ -88,21 +88,24 @@ var (
 )
 
 func parseName(dst *string, s string) error {
-	if *dst = strings.ToLower(s); !validName.MatchString(*dst) {
+	*dst = strings.ToLower(s)
+	if !validName.MatchString(*dst) {
 		return errors.New("want server names joined by +, such as example.com+example.org")
 	}
 	return nil
 }
 
 func parseHello(dst *string, s string) error {
-	if *dst = s; !slices.Contains(hello.Browsers, hello.Browser(s)) && !startsJA4.MatchString(s) {
+	*dst = s
+	if !slices.Contains(hello.Browsers, hello.Browser(s)) && !startsJA4.MatchString(s) {
 		return fmt.Errorf("want some of %v, or beginnings of JA4 fingerprints, joined by +", hello.Browsers)
 	}
 	return nil
 }
 
 func parseProto(dst *Proto, s string) error {
-	if *dst = Proto(s); *dst != TCP && *dst != UDP {
+	*dst = Proto(s)
+	if *dst != TCP && *dst != UDP {
 		return errors.New("want tcp or udp")
 	}
 	return nil
@@ -110,7 +113,8 @@ func parseProto(dst *Proto, s string) error {
 
 func parsePort(dst *uint16, s string) error {
 	n, err := strconv.Atoi(s)
-	if *dst = uint16(n); err != nil || n < 1 || n > math.MaxUint16 {
+	*dst = uint16(n)
+	if err != nil || n < 1 || n > math.MaxUint16 {
 		return errors.New("want ports joined by +, such as 80+443")
 	}
 	return nil
@@ -120,7 +124,8 @@ func parseAddresses(dst *Addresses, s string) (err error) {
 	if addr, err := netip.ParseAddr(s); err == nil {
 		dst.Prefix = netip.PrefixFrom(addr, addr.BitLen())
 	} else if dst.Position, _ = strconv.Atoi(s); dst.Position < 1 {
-		if dst.Prefix, err = netip.ParsePrefix(s); err != nil {
+		dst.Prefix, err = netip.ParsePrefix(s)
+		if err != nil {
 			return errors.New("want addresses, ranges such as 198.18.1.0/29, or relays' numbers, joined by +")
 		}
 	}

@@ -102,7 +102,8 @@ func checkUnits(low, high string) error {
 
 // parseList reads values joined by +, or the word that stands for an empty list.
 func parseList[L ~[]T, T any](dst *L, s, empty string, parse func(*T, string) error) error {
-	if *dst = nil; s == empty {
+	*dst = nil
+	if s == empty {
 		return nil
 	}
 	for word := range strings.SplitSeq(s, "+") {
@@ -116,7 +117,8 @@ func parseList[L ~[]T, T any](dst *L, s, empty string, parse func(*T, string) er
 }
 
 func parseBool(dst *bool, s string) (err error) {
-	if *dst, err = strconv.ParseBool(s); err != nil {
+	*dst, err = strconv.ParseBool(s)
+	if err != nil {
 		return errors.New("want true or false")
 	}
 	return nil

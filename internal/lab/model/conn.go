@@ -78,7 +78,8 @@ func (p *Pair) Open() *Conn {
 
 func (p *Pair) accept(st *session.Stream) {
 	c := p.conns[binary.BigEndian.Uint64(st.Destination())]
-	if c.Opens++; c.Opens > 1 {
+	c.Opens++
+	if c.Opens > 1 {
 		p.w.Broke("stream %d was opened twice", st.ID())
 	}
 	c.Origin.Stream, st.User = st, &c.Origin
@@ -159,7 +160,8 @@ func (s *Socket) drain() (news bool) {
 			w.Broke("stream %d has wrong bytes after offset %d", s.id, s.Read)
 		}
 		s.Read += uint64(n)
-		if s.EOF = errors.Is(err, io.EOF); s.EOF && !s.Aborted && (!s.peer.closing || s.Read != s.peer.goal) {
+		s.EOF = errors.Is(err, io.EOF)
+		if s.EOF && !s.Aborted && (!s.peer.closing || s.Read != s.peer.goal) {
 			w.Broke("stream %d ended cleanly at %d, before its end", s.id, s.Read)
 		}
 		errors.As(err, &s.Err)

@@ -67,7 +67,8 @@ func Page(open func() *Conn, page traffic.Page, random *rand.Rand, done func()) 
 		size := 1 + uint64(sizes[0]) // Ask needs a reply
 		sizes = sizes[1:]
 		c.get(size, func() {
-			if streams--; streams == 0 {
+			streams--
+			if streams == 0 {
 				done()
 			}
 		})
@@ -100,7 +101,8 @@ func (p *Pair) Video(waits *Waits, d time.Duration) {
 	segment = func(c *Conn) {
 		done, next := waits.start(w), w.Now+length
 		c.Ask(traffic.RequestSize, size, func() {
-			if done(); next < end {
+			done()
+			if next < end {
 				w.After(next-w.Now, func() { segment(c) })
 			}
 		})
@@ -117,7 +119,8 @@ func (p *Pair) Chain(waits *Waits, d time.Duration) {
 	ask = func() {
 		done := waits.start(w)
 		c.Ask(traffic.RequestSize, 1000+w.Random.Uint64N(15_000), func() {
-			if done(); w.Now < end {
+			done()
+			if w.Now < end {
 				w.After(time.Duration(w.Random.ExpFloat64()*float64(10*time.Millisecond)), ask)
 			}
 		})

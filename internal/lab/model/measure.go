@@ -68,7 +68,8 @@ func Measure(spec, job string, paths int, d time.Duration, seed uint64) (Result,
 			w.After(time.Duration(i+1)*dialGap, func() { p.Dial() })
 		}
 		p.Open().Ask(100, 100, func() {})
-		if w.Run(10 * time.Second); job != "visit-after-idle" {
+		w.Run(10 * time.Second)
+		if job != "visit-after-idle" {
 			transfer = p.Transfer(false)
 		}
 	case "browse", "call", "video", "pages", "occasional", "lost-path", "chain":

@@ -189,7 +189,8 @@ func (e *End) carrier(id session.PathID) func(size int, arrive func()) {
 
 func (e *End) transmit(p session.Packet, packet []byte) {
 	w, peer := e.pair.w, e.peer
-	if e.packets++; p.Path != e.last.Path || e.last.Len < session.MaxPacket || w.Now != e.lastAt {
+	e.packets++
+	if p.Path != e.last.Path || e.last.Len < session.MaxPacket || w.Now != e.lastAt {
 		e.runs++
 	}
 	e.last, e.lastAt = p, w.Now
@@ -228,7 +229,8 @@ func (e *End) setTimer() {
 		}
 		e.timerAt = session.Never
 		e.HandleTimeout(e.Now())
-		if e.Flush(); e.timerAt <= e.Now() {
+		e.Flush()
+		if e.timerAt <= e.Now() {
 			w.Broke("the session's timer spins")
 		}
 	})

@@ -52,7 +52,8 @@ func (t *tcp) try(s *inTransit) {
 			first.deliver()
 		}
 	})
-	if s.tries++; !sent && s.tries < tcpTries {
+	s.tries++
+	if !sent && s.tries < tcpTries {
 		t.w.After(t.oneWay*5/2, func() { t.try(s) })
 	}
 }

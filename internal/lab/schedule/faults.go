@@ -120,7 +120,8 @@ func (p *planner) draw(class string) (steps []Step) {
 			return steps
 		}
 		s, resource := family.next()
-		if s.At = at.Round(time.Millisecond); s.At+s.For <= p.For && (resource == "" || s.At >= p.freeAt[resource]) {
+		s.At = at.Round(time.Millisecond)
+		if s.At+s.For <= p.For && (resource == "" || s.At >= p.freeAt[resource]) {
 			p.freeAt[resource] = s.At + s.For + time.Second
 			steps = append(steps, s)
 		}

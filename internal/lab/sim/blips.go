@@ -13,7 +13,8 @@ func blips(when period, idle bool) func(*trial) {
 	return func(t *trial) {
 		const outages = 4
 		stop, moved := t.warm(when), false
-		if stop(); !idle {
+		stop()
+		if !idle {
 			s := must(t.run.connect(load.Download))
 			s.App.OnRead = func() { moved = true }
 			s.App.Send(1)
@@ -21,7 +22,8 @@ func blips(when period, idle bool) func(*trial) {
 		}
 		t.begin()
 		for range outages {
-			if t.Run(t.span(2*second, 15*second)); idle {
+			t.Run(t.span(2*second, 15*second))
+			if idle {
 				t.Run(12 * second)
 			}
 			d := t.span(5*second, 20*second, 20*second)

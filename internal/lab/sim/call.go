@@ -35,7 +35,8 @@ func (k *call) hear(c *client, p []byte) {
 	if k.heard[n] {
 		c.w.Broke("P1.datagrams: %s got number %d twice", c.name, n)
 	}
-	if k.heard[n] = true; k.onHeard != nil {
+	k.heard[n] = true
+	if k.onHeard != nil {
 		k.onHeard()
 	}
 }

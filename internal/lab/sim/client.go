@@ -83,7 +83,8 @@ func (c *client) start(unreadable bool) {
 	r.timer = r.AfterFunc(session.Never, func() {
 		r.spins = false
 		r.driver.Timeout(r.Now())
-		if r.drive(); r.spins && !r.dead {
+		r.drive()
+		if r.spins && !r.dead {
 			w.Broke("sim.timer: %s has a timer that spins", c.name)
 			r.die()
 		}
@@ -211,7 +212,8 @@ func (r *clientRun) Dial(out pilot.Output) {
 	if out.Target.Kind.Transport() == carrier.TCP {
 		c.key.Proto = middlebox.TCP
 	}
-	if r.wires = append(r.wires, c); len(r.wires) > pilot.MaxCarriers {
+	r.wires = append(r.wires, c)
+	if len(r.wires) > pilot.MaxCarriers {
 		r.w.Broke("carriers.four: %s has %d connections open", r.name, len(r.wires))
 	}
 	r.saveGate()
@@ -227,7 +229,8 @@ func (r *clientRun) Dial(out pilot.Output) {
 
 func (r *clientRun) begin(c *wire, out pilot.Output) {
 	r.pilot.HandleDialStarted(r.Now(), c.id)
-	if r.pilot.HandleSent(r.Now(), c.id); c.closed {
+	r.pilot.HandleSent(r.Now(), c.id)
+	if c.closed {
 		return
 	}
 	if !r.route.IsValid() {

@@ -38,13 +38,15 @@ func (r *exitRun) Connect(to dest.Addr, tunnel egress.Tunnel) exit.Connection {
 	s := w.streams[must(strconv.Atoi(strings.TrimSuffix(to.Name, streamDomain)))-1]
 	d := &destination{start: r.w.Wall(), stream: s, exit: r, tunnel: tunnel, rtt: w.between(time.Millisecond, w.destRTT)}
 	r.connections = append(r.connections, d)
-	if s.Opens++; s.Opens > 1 {
+	s.Opens++
+	if s.Opens > 1 {
 		w.Broke("P3.once: %v reached its destination twice", s)
 		return d
 	}
 	s.dest = d
 	r.after(d.rtt, func() {
-		if d.connected = !d.ending; d.connected {
+		d.connected = !d.ending
+		if d.connected {
 			tunnel.Widen()
 		}
 		s.Origin.Attach(d, d.acknowledgeSoon)
@@ -64,7 +66,8 @@ func (d *destination) acknowledgeSoon() {
 		if d.closed {
 			return
 		}
-		if d.acked = sent; !d.ending {
+		d.acked = sent
+		if !d.ending {
 			d.tunnel.Progress(sent)
 			d.finishIfWhole()
 		}

@@ -99,7 +99,8 @@ func (w *world) block(hops []hop) (heal func()) {
 	}
 	return func() {
 		for _, h := range hops {
-			if w.cuts[h]--; w.cuts[h] == 0 {
+			w.cuts[h]--
+			if w.cuts[h] == 0 {
 				delete(w.cuts, h)
 			}
 		}

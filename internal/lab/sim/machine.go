@@ -47,7 +47,8 @@ func (c *client) move() {
 // switchUplink kills the uplink in use, which keeps its address, and adds one that works.
 func (c *client) switchUplink(routeFollows bool) {
 	c.replaceWorking()
-	if c.uplinks = append(c.uplinks, c.working); routeFollows {
+	c.uplinks = append(c.uplinks, c.working)
+	if routeFollows {
 		c.route = c.working
 	}
 }

@@ -50,7 +50,8 @@ type linkEnd struct {
 
 func (r *exitRun) beat() {
 	for _, e := range slices.Clone(r.ends) {
-		if e.silent++; e.silent >= silentBeats {
+		e.silent++
+		if e.silent >= silentBeats {
 			e.close()
 			e.hangUp()
 			continue
@@ -58,7 +59,8 @@ func (r *exitRun) beat() {
 		status, far := r.status, e.far
 		e.send(func() {
 			changed := far.status.Draining != status.Draining
-			if far.status = status; changed {
+			far.status = status
+			if changed {
 				far.owner.PeersChanged()
 			}
 		})
@@ -78,7 +80,8 @@ func (r *exitRun) dial(to *exitRun) {
 	}
 	r.dialled[b] = true
 	r.after(5*w.meshLag, func() {
-		if r.dialled[b] = false; !to.running() || w.cut(a, b) || w.cut(b, a) {
+		r.dialled[b] = false
+		if !to.running() || w.cut(a, b) || w.cut(b, a) {
 			return
 		}
 		near, far := &linkEnd{owner: r}, &linkEnd{owner: to}
@@ -114,7 +117,8 @@ func (e *linkEnd) hangUp() { e.send(e.far.close) }
 // send has the far end run arrive, after all that was sent before.
 func (e *linkEnd) send(arrive func()) {
 	w, far := e.owner.w, e.far
-	if e.unsent = append(e.unsent, arrive); w.cut(far.peer.ID, e.peer.ID) {
+	e.unsent = append(e.unsent, arrive)
+	if w.cut(far.peer.ID, e.peer.ID) {
 		return
 	}
 	for _, arrive := range e.unsent {

@@ -27,7 +27,8 @@ func (r *repeats) missing() int {
 
 // shake is try, for a packet of the handshake.
 func (c *wire) shake(p middlebox.Packet, arrive func(netip.Addr)) {
-	if c.size = p.Payload; c.try(p, arrive) {
+	c.size = p.Payload
+	if c.try(p, arrive) {
 		c.passed++
 	} else {
 		c.lost++

@@ -94,7 +94,8 @@ func (x *exitNode) do(s schedule.Step) {
 			}
 		}
 		y := map[string]way{"to": outward, "from": inward, "both": bothWays}[s.Arg]
-		if x.partFromExits(exits, y, s.For); len(relays) > 0 {
+		x.partFromExits(exits, y, s.For)
+		if len(relays) > 0 {
 			x.partFromRelays(relays, y, s.For)
 		}
 	}
@@ -116,7 +117,8 @@ func (r *relay) undergo(s schedule.Step) {
 func (c *client) undergo(s schedule.Step) {
 	switch s.Action {
 	case schedule.Kill, schedule.Stop:
-		if c.kill(s.For, false); c.run.dead && (s.Arg == "empty" || s.Arg == "old") {
+		c.kill(s.For, false)
+		if c.run.dead && (s.Arg == "empty" || s.Arg == "old") {
 			c.gate, c.memory = dial.Count{}, pilot.Memory{}
 		}
 	case schedule.Pause:

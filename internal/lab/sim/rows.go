@@ -209,7 +209,8 @@ func newcomer(busy bool) func(*trial) {
 		t.RunUntil(minute, func() bool { return t.result.Events[report.SessionStarted] > 0 })
 		t.begin()
 		t.every(200*time.Millisecond, t.fetch)
-		if t.watchStall(); busy {
+		t.watchStall()
+		if busy {
 			t.download()
 			t.watchCall()
 		}
@@ -321,7 +322,8 @@ func throttled(allUDP bool) func(*trial) {
 		if allUDP {
 			which = "proto=udp "
 			t.OnEvent = func(e middlebox.Event) {
-				if t.operate(e); e.Event == middlebox.EventFlowStart {
+				t.operate(e)
+				if e.Event == middlebox.EventFlowStart {
 					t.After(0, throttle)
 				}
 			}

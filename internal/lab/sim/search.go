@@ -74,7 +74,8 @@ func (s Search) Run(seed uint64) (SearchResult, error) {
 		for range s.Newcomers {
 			arrive(20*second, func(c *client) { must(c.run.connect(load.Fetch)).Fetch(w.stopwatch(&r.FirstFetch)) })
 		}
-		if w.Run(90 * second); s.Change != "" {
+		w.Run(90 * second)
+		if s.Change != "" {
 			if err := w.Fault("set " + lists.Replace(s.Change)); err != nil {
 				panic(err)
 			}

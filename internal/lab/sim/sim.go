@@ -184,7 +184,8 @@ func (w *world) finish() {
 	}
 	for _, c := range w.clients {
 		// The first try may be what tells the client that its session is gone.
-		if c.canFetch(); !c.canFetch() {
+		c.canFetch()
+		if !c.canFetch() {
 			w.Broke("sim.recovers: %s cannot fetch after the last fault", c.name)
 		}
 	}

@@ -60,7 +60,8 @@ func NewStageOf(network string, seed uint64, relays, exits int, trace io.Writer)
 	}
 	c.onEvent = func(e report.Event) { s.Events = append(s.Events, e) }
 	w.OnEvent = func(e middlebox.Event) {
-		if w.observe(e); e.Event == middlebox.EventFlowStart {
+		w.observe(e)
+		if e.Event == middlebox.EventFlowStart {
 			s.Dials = append(s.Dials, e.Time.Sub(model.Origin))
 		}
 	}

@@ -45,7 +45,8 @@ func (r *clientRun) connect(kind load.Kind) (*stream, error) {
 	s := &stream{w: w, client: r, number: len(w.streams) + 1, kind: kind, start: w.Wall(), fed: w.Wall()}
 	s.Conn = w.NewConn(s.number)
 	var err error
-	if s.Stream, err = r.pilot.Open(r.Now(), must(dest.New(strconv.Itoa(s.number)+streamDomain, 443)).Append(nil)); err != nil {
+	s.Stream, err = r.pilot.Open(r.Now(), must(dest.New(strconv.Itoa(s.number)+streamDomain, 443)).Append(nil))
+	if err != nil {
 		return nil, err
 	}
 	s.User = s
@@ -137,7 +138,8 @@ func (s *stream) end() {
 	if s.over {
 		return
 	}
-	if s.over = true; s.onEnd != nil {
+	s.over = true
+	if s.onEnd != nil {
 		s.onEnd()
 	}
 	s.feed()

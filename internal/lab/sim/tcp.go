@@ -105,7 +105,8 @@ func (t *tcp) flush() {
 	}
 	for len(t.unsent) > 0 && (room > 0 || t.stale(t.unsent[0])) {
 		s := t.unsent[0]
-		if t.unsent = t.unsent[1:]; t.stale(s) {
+		t.unsent = t.unsent[1:]
+		if t.stale(s) {
 			continue
 		}
 		if len(t.sent) == 0 {
@@ -139,7 +140,8 @@ func (t *tcp) transmit(s *tcpSegment) {
 		})
 		for len(t.waiting) > 0 && t.waiting[0].arrivedAt > 0 {
 			first := t.waiting[0]
-			if t.waiting = t.waiting[1:]; first.deliver != nil {
+			t.waiting = t.waiting[1:]
+			if first.deliver != nil {
 				first.deliver()
 			}
 		}
@@ -181,7 +183,8 @@ func (t *tcp) measure(rtt time.Duration) {
 	}
 	t.rttvar += ((t.srtt - rtt).Abs() - t.rttvar) / 4
 	t.srtt += (rtt - t.srtt) / 8
-	if t.roundRTT = min(t.roundRTT, rtt); t.minRTT == 0 || rtt < t.minRTT || now > t.minRTTAt+minRTTLife {
+	t.roundRTT = min(t.roundRTT, rtt)
+	if t.minRTT == 0 || rtt < t.minRTT || now > t.minRTTAt+minRTTLife {
 		t.minRTT, t.minRTTAt = t.roundRTT, now
 	}
 	if now < t.roundEnd {
@@ -200,7 +203,8 @@ func (t *tcp) restartTimer() {
 	if t.roundEnd > 0 {
 		rto = min((t.srtt+max(minRTO, 4*t.rttvar))<<min(t.timeouts, 1), max(maxRTO, t.srtt+minRTO))
 	}
-	if t.rtoAt = t.w.Now + rto; !t.timerSet {
+	t.rtoAt = t.w.Now + rto
+	if !t.timerSet {
 		t.timerSet = true
 		t.w.After(min(rto, minRTO), t.onTimer)
 	}
@@ -236,7 +240,8 @@ func (t *tcp) planChase() {
 	}
 	t.chasing = true
 	t.w.After(t.srtt/chasesPerRound, func() {
-		if t.chasing = false; len(t.unsent) == 0 && t.wantsChase() {
+		t.chasing = false
+		if len(t.unsent) == 0 && t.wantsChase() {
 			t.chases++
 			t.write(chaseSize, nil)
 		}

@@ -35,7 +35,8 @@ func (c *wire) dialTLS(out pilot.Output) {
 			if !client.quirks.Proxied {
 				c.connectTime = client.w.Now - c.dialled
 			}
-			if c.answered(); c.id != client.quirks.Stalls {
+			c.answered()
+			if c.id != client.quirks.Stalls {
 				c.shakeHands(middlebox.Up, flights)
 			}
 		}
@@ -49,7 +50,8 @@ func (c *wire) dialTLS(out pilot.Output) {
 			}
 			client.w.offered.handshakes++
 			c.try(syn, func(source netip.Addr) {
-				if c.source = source; c.relay != nil && !c.relay.dead && c.relay.accept(c) {
+				c.source = source
+				if c.relay != nil && !c.relay.dead && c.relay.accept(c) {
 					c.try(c.packet(middlebox.Down, 0), accepted)
 				}
 			})
@@ -111,7 +113,8 @@ func (c *wire) reset(dir middlebox.Dir) {
 
 // broken tells the end that sends in dir that its connection is gone.
 func (c *wire) broken(dir middlebox.Dir, err error) {
-	if c.stream[dir].stopped = true; dir == middlebox.Up {
+	c.stream[dir].stopped = true
+	if dir == middlebox.Up {
 		c.end(err)
 	} else if c.relay != nil {
 		c.relay.do(func() { c.relay.drop(c) })

@@ -53,7 +53,8 @@ func (t *trial) awaitBack() {
 	took := session.Never
 	for from := t.Now; t.Now < from+patience && took == session.Never; {
 		before := t.metered
-		if t.Run(second); t.metered-before < callBytes/4 {
+		t.Run(second)
+		if t.metered-before < callBytes/4 {
 			took = t.Now - from
 		}
 	}

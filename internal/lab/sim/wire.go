@@ -86,7 +86,8 @@ func (c *wire) stranded() bool {
 }
 
 func (c *wire) dial(out pilot.Output) {
-	if c.hello = helloOf(out); c.tcp() {
+	c.hello = helloOf(out)
+	if c.tcp() {
 		c.dialTLS(out)
 	} else {
 		c.dialQUIC(out)
@@ -164,7 +165,8 @@ func (c *wire) dialQUIC(out pilot.Output) {
 			client.w.offered.handshakes++
 			attempted = client.Now()
 			c.shake(c.packet(middlebox.Up, size), c.toRelay(func(source netip.Addr) {
-				if c.source = source; c.relay.accept(c) && answers < handshakePackets {
+				c.source = source
+				if c.relay.accept(c) && answers < handshakePackets {
 					answers++
 					c.shake(c.packet(middlebox.Down, size), answered)
 				}
@@ -202,7 +204,8 @@ func (c *wire) down(m carrier.Message) {
 		return // the relay has yet to hear from the new address
 	}
 	if c.moving && m.Type != carrier.Moved && c.client.w.Now < c.accepted+carrier.Youth {
-		if c.tellOfMove(); m.Type == carrier.Pong {
+		c.tellOfMove()
+		if m.Type == carrier.Pong {
 			return
 		}
 	}
@@ -220,10 +223,12 @@ func (c *wire) tellOfMove() {
 
 // close is the client's. A quic carrier leaves unannounced, and so does a dial that had no answer.
 func (c *wire) close() {
-	if c.closed = true; c.stream[middlebox.Up] == nil {
+	c.closed = true
+	if c.stream[middlebox.Up] == nil {
 		return
 	}
-	if c.stream[middlebox.Up].stopped = true; c.up {
+	c.stream[middlebox.Up].stopped = true
+	if c.up {
 		c.reset(middlebox.Up)
 	}
 }

@@ -137,10 +137,12 @@ func (a *abuse) enlist(dir string) error {
 		return err
 	}
 	defer auth.Close()
-	if a.limited, err = auth.AddUser("limited", fleet.Account{MaxSessions: 1, RateKbit: 500}); err != nil {
+	a.limited, err = auth.AddUser("limited", fleet.Account{MaxSessions: 1, RateKbit: 500})
+	if err != nil {
 		return err
 	}
-	if a.greedy, err = auth.AddUser("greedy", fleet.Account{}); err != nil {
+	a.greedy, err = auth.AddUser("greedy", fleet.Account{})
+	if err != nil {
 		return err
 	}
 	for _, invite := range []*fleet.Invite{a.limited, a.greedy} {
@@ -151,7 +153,8 @@ func (a *abuse) enlist(dir string) error {
 	}
 	for _, n := range auth.Nodes()[:a.plan.Exits] {
 		a.exits = append(a.exits, trunk.Exit{ID: n.ID, Addr: n.Addr, Key: n.Record.Exit.Key})
-		if a.hellos[n.ID], err = startHellos(a.limited, n.Record.Exit.Key); err != nil {
+		a.hellos[n.ID], err = startHellos(a.limited, n.Record.Exit.Key)
+		if err != nil {
 			return err
 		}
 	}

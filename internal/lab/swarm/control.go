@@ -23,7 +23,8 @@ func (w *worker) controlSeat() int { return w.plan.Sessions + w.number }
 
 // startControlBox gives the control a middlebox of its own.
 func (w *worker) startControlBox(config middlebox.Config) (err error) {
-	if config.Policy, err = middlebox.Parse(fmt.Sprintf("clean,rtt=%v,%s", w.policy.RTT, w.policy.ScaledRates(1))); err != nil {
+	config.Policy, err = middlebox.Parse(fmt.Sprintf("clean,rtt=%v,%s", w.policy.RTT, w.policy.ScaledRates(1)))
+	if err != nil {
 		return err
 	}
 	w.controlAddr, w.controlBox = w.freshAddress(), middlebox.Start(config)

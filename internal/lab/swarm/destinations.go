@@ -121,7 +121,8 @@ func splitHistory(paths []string, dir string, readers []int, workers int) (err e
 		}
 	}()
 	for _, number := range readers {
-		if parts[number], err = history.Create(filepath.Join(dir, workerName(number))); err != nil {
+		parts[number], err = history.Create(filepath.Join(dir, workerName(number)))
+		if err != nil {
 			return err
 		}
 	}

@@ -78,7 +78,8 @@ func (m *Machine) sampleEchoes(ctx context.Context) (all Histogram) {
 			took := echo(m.host, hosts[rand.N(len(hosts))])
 			mu.Lock()
 			defer mu.Unlock()
-			if all.record(took); took > maxEcho {
+			all.record(took)
+			if took > maxEcho {
 				poor[at/judgedOver]++
 			}
 			if n := poor[at/judgedOver]; float64(n) > maxPoorEchoes*float64(judgedOver/sampleEchoEvery) {
@@ -100,7 +101,8 @@ func (m *Machine) watchOthers(ctx context.Context) {
 	for _, host := range watched {
 		watches.Go(func() {
 			for missed := 0; ctxtime.Sleep(ctx, pollEvery) && m.clock.now() < m.plan.baseline().from; {
-				if missed++; echo(m.host, host) != load.Failed {
+				missed++
+				if echo(m.host, host) != load.Failed {
 					missed = 0
 				} else if missed >= goneAfter {
 					m.referee.breach(m.clock.now(), "%v answers no echo, and its output should say why", host)

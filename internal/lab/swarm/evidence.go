@@ -44,7 +44,8 @@ func (w *worker) judge(ctx context.Context, path string) error {
 			oneSided.Add(r)
 			return
 		}
-		if whole.Add(r); r.Client == "" && whole != oneSided {
+		whole.Add(r)
+		if r.Client == "" && whole != oneSided {
 			oneSided.Add(r)
 		}
 	})

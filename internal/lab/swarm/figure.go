@@ -64,7 +64,8 @@ func (s Summary) affected(bin int) Histogram {
 func (s Summary) tail(of func(bin int) Histogram) func(int) float64 {
 	var pool Histogram
 	return func(i int) float64 {
-		if pool.add(of(i - 1)); pool.Count() < fewestForP99 {
+		pool.add(of(i - 1))
+		if pool.Count() < fewestForP99 {
 			return math.NaN()
 		}
 		defer func() { pool = Histogram{} }()

@@ -36,7 +36,8 @@ func (l *listened) Read(b []byte) (int, error) {
 	n, err := l.Conn.Read(b)
 	v := l.visit
 	gap := window{l.heard, v.worker.clock.now()}
-	if l.heard = gap.to; gap.to-gap.from >= leastGap {
+	l.heard = gap.to
+	if gap.to-gap.from >= leastGap {
 		v.mu.Lock()
 		defer v.mu.Unlock()
 		v.gaps = append(v.gaps, gap)

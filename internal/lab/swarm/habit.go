@@ -197,7 +197,8 @@ type rationed struct {
 func (r *rationed) Read(b []byte) (int, error) {
 	n, err := r.Conn.Read(b)
 	if time.Now().After(r.from) {
-		if r.left -= n; r.left <= 0 {
+		r.left -= n
+		if r.left <= 0 {
 			r.spent()
 		}
 	}

@@ -103,7 +103,8 @@ func (l *liar) lie(ctx context.Context, relay fleet.Relay, outcome advice.Outcom
 	w, in := l.worker, make(inbox, 16)
 	route := w.route(w.plan.Nodes[relay.ID-1])
 	target, from := relay.Target(carrier.QUIC), route.From
-	if target.Addr = route.Real; route.Pool != nil {
+	target.Addr = route.Real
+	if route.Pool != nil {
 		from = route.Pool(l.subscriber)
 	}
 	conn, err := outgoing.Dial(ctx, target, carrier.Options{LocalAddr: from}, in)

@@ -89,14 +89,17 @@ func (m *Machine) Run(ctx context.Context) (r *Result, err error) {
 func (m *Machine) prepare() (err error) {
 	// Processes run in Dir.
 	for _, path := range []*string{&m.PlanDir, &m.Dir, &m.Binary} {
-		if *path, err = filepath.Abs(*path); err != nil {
+		*path, err = filepath.Abs(*path)
+		if err != nil {
 			return err
 		}
 	}
-	if m.plan, err = LoadPlan(m.PlanDir); err != nil {
+	m.plan, err = LoadPlan(m.PlanDir)
+	if err != nil {
 		return err
 	}
-	if m.host, err = findHost(m.plan.Hosts()); err != nil {
+	m.host, err = findHost(m.plan.Hosts())
+	if err != nil {
 		return err
 	}
 	m.processes = map[string]*process{}
@@ -125,7 +128,8 @@ func (m *Machine) startServers(ctx context.Context) (err error) {
 	if slices.Contains(m.plan.ClientHosts, m.host) {
 		addrs = append(addrs, callOrigin(m.host))
 	}
-	if m.calls, err = startOrigins(addrs, m.originHistories()[0]); err != nil {
+	m.calls, err = startOrigins(addrs, m.originHistories()[0])
+	if err != nil {
 		return err
 	}
 	for _, name := range m.originNames() {
@@ -200,7 +204,8 @@ func (m *Machine) play(ctx context.Context, r *Result) (err error) {
 	if err := m.serveEchoes(ctx); err != nil {
 		return err
 	}
-	if m.clock, err = m.plan.awaitStart(ctx); err != nil {
+	m.clock, err = m.plan.awaitStart(ctx)
+	if err != nil {
 		return err
 	}
 	tasks, ctx := errgroup.WithContext(ctx)

@@ -169,7 +169,8 @@ func (v *visit) addToGroup(g *Group, w window, stalls []window, suspect func(tro
 			}
 			switch kind {
 			case load.Fetch:
-				if g.Fetches.record(s.Wait); s.Wait > slowFetch {
+				g.Fetches.record(s.Wait)
+				if s.Wait > slowFetch {
 					suspect("a slow fetch")
 				}
 			case load.Message:
@@ -178,7 +179,8 @@ func (v *visit) addToGroup(g *Group, w window, stalls []window, suspect func(tro
 		}
 	}
 	before := g.Stalls.Count()
-	if recordLongest(&g.Stalls, stalls, w); g.Stalls.Count() > before {
+	recordLongest(&g.Stalls, stalls, w)
+	if g.Stalls.Count() > before {
 		suspect("a stall")
 	}
 	if slices.ContainsFunc(stalls, func(s window) bool { return w.covers(s.from) && s.to-s.from > longStall }) {

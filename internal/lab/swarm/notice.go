@@ -69,10 +69,12 @@ func openNoticeBoard(p *Plan, netDir string) (*noticeBoard, error) {
 	}
 	defer a.Close()
 	b := &noticeBoard{plan: p, mirrorDir: filepath.Join(filepath.Dir(netDir), mirrorDir), posted: notices{Plan: p.ID, Victims: map[int][]string{}}}
-	if b.informers, err = p.enlistInformers(a); err != nil {
+	b.informers, err = p.enlistInformers(a)
+	if err != nil {
 		return nil, err
 	}
-	if b.operator, err = operator.New(a); err != nil {
+	b.operator, err = operator.New(a)
+	if err != nil {
 		return nil, err
 	}
 	listener, err := net.Listen("tcp", p.noticeAddr())

@@ -24,7 +24,8 @@ type origins struct {
 
 func startOrigins(addrs []netip.AddrPort, historyPath string) (o *origins, err error) {
 	o = new(origins)
-	if o.history, err = history.Create(historyPath); err != nil {
+	o.history, err = history.Create(historyPath)
+	if err != nil {
 		return nil, err
 	}
 	config := net.ListenConfig{Control: confine}

@@ -152,7 +152,8 @@ func (w *worker) witness(ctx context.Context, s Step, n Node, p *pinger, probe f
 			stop()
 		}
 		probes.Wait()
-		if stop(); lasted {
+		stop()
+		if lasted {
 			w.recordLoss(s, n, lost)
 			return nil
 		}

@@ -269,7 +269,8 @@ func (s Summary) writeSiege(w io.Writer, step Step) {
 			spent++
 			continue
 		}
-		if back.record(wait); wait > load.Wait(backWithin) {
+		back.record(wait)
+		if wait > load.Wait(backWithin) {
 			late++
 		}
 	}

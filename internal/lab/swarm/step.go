@@ -65,7 +65,8 @@ func (w *worker) playStep(ctx context.Context, step int) (err error) {
 		}
 		probes.Wait()
 	}
-	if w.clock.sleepUntil(ctx, s.At); pings != nil {
+	w.clock.sleepUntil(ctx, s.At)
+	if pings != nil {
 		return w.witness(ctx, s, victims[0], pings, probe)
 	}
 	err = w.inflict(ctx, s, victims)

@@ -69,14 +69,16 @@ func (w *worker) watchLag(ctx context.Context) {
 	var shed int64
 	for due := every; due < w.plan.Length && w.clock.sleepUntil(ctx, due); due += every {
 		bin, more, lag := entry(w.result.Bins, int(due/sampleEvery)), w.wire.Shed()-shed, load.Wait(w.clock.now()-due)
-		if bin.Lag.record(lag); lag > worstLag {
+		bin.Lag.record(lag)
+		if lag > worstLag {
 			w.referee.breach(due, "a timer was %v late", lag)
 		}
 		// The middlebox can fall much further behind than a timer, since its work piles up.
 		if late := load.Wait(w.wire.Late()); late > worstLag {
 			w.referee.breach(due, "the middlebox held a datagram up for %v", late)
 		}
-		if bin.Shed, shed = bin.Shed+more, shed+more; more > 0 {
+		bin.Shed, shed = bin.Shed+more, shed+more
+		if more > 0 {
 			w.referee.breach(due, "the middlebox shed %d datagrams", more)
 		}
 	}

@@ -68,7 +68,8 @@ func Work(ctx context.Context, planDir, dir string, number int) (err error) {
 	debug.SetGCPercent(workerGCPercent)
 	debug.SetMemoryLimit(workerMemory)
 	w := &worker{number: number, result: newResult(), suspects: suspects{}}
-	if w.plan, err = LoadPlan(planDir); err != nil {
+	w.plan, err = LoadPlan(planDir)
+	if err != nil {
 		return err
 	}
 	if number < 0 || number >= w.plan.allWorkers() {
@@ -79,11 +80,13 @@ func Work(ctx context.Context, planDir, dir string, number int) (err error) {
 	if err != nil {
 		return err
 	}
-	if w.liars, err = w.enlistLiars(filepath.Join(dir, netDir)); err != nil {
+	w.liars, err = w.enlistLiars(filepath.Join(dir, netDir))
+	if err != nil {
 		return err
 	}
 	path := filepath.Join(dir, workerName(number))
-	if w.history, err = history.Create(path + historySuffix); err != nil {
+	w.history, err = history.Create(path + historySuffix)
+	if err != nil {
 		return err
 	}
 	if err := w.startMiddlebox(); err != nil {
@@ -94,7 +97,8 @@ func Work(ctx context.Context, planDir, dir string, number int) (err error) {
 		return err
 	}
 	defer server.Close()
-	if w.clock, err = w.plan.awaitStart(ctx); err != nil {
+	w.clock, err = w.plan.awaitStart(ctx)
+	if err != nil {
 		return err
 	}
 
@@ -108,7 +112,8 @@ func Work(ctx context.Context, planDir, dir string, number int) (err error) {
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
-	if w.box.Close(); w.controlBox != nil {
+	w.box.Close()
+	if w.controlBox != nil {
 		w.controlBox.Close()
 	}
 	if err := w.history.Close(); err != nil {
@@ -220,7 +225,8 @@ func (w *worker) freshAddress() netip.Addr {
 }
 
 func (w *worker) startMiddlebox() (err error) {
-	if w.policy, err = middlebox.Parse(w.plan.Profile); err != nil {
+	w.policy, err = middlebox.Parse(w.plan.Profile)
+	if err != nil {
 		return err
 	}
 	config := middlebox.Config{Policy: w.policy, Seed: w.plan.Seed, Log: func(e middlebox.Event) { w.history.Add(e.Record()) }}
@@ -287,7 +293,8 @@ func (w *worker) play(ctx context.Context, invites map[string]string) error {
 	if w.plan.Control {
 		tasks.Go(func() error { return w.playControl(ctx, invites[accountName(w.controlSeat())], control) })
 	}
-	if w.watchLag(ctx); ctx.Err() != nil {
+	w.watchLag(ctx)
+	if ctx.Err() != nil {
 		return ctx.Err() // without waiting for thousands of clients to close
 	}
 	err := tasks.Wait()

@@ -57,7 +57,8 @@ func Start(ctx context.Context, c Config) (_ *Bed, err error) {
 		return nil, errors.New("a fleet needs exits")
 	}
 	if c.Binary == "" {
-		if c.Binary, err = os.Executable(); err != nil {
+		c.Binary, err = os.Executable()
+		if err != nil {
 			return nil, err
 		}
 	}

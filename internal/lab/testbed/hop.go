@@ -36,7 +36,8 @@ func (b *Bed) placeHop() error {
 	if b.config.Attachment == Sockets {
 		return errors.New("a hop needs namespaces, not the socket proxy")
 	}
-	if b.innerIndex = len(b.Sites) - b.config.Gates - 1; b.config.Gates < 0 || b.innerIndex < 0 {
+	b.innerIndex = len(b.Sites) - b.config.Gates - 1
+	if b.config.Gates < 0 || b.innerIndex < 0 {
 		return fmt.Errorf("%d relays cannot be an inner relay and %d gates", len(b.Sites), b.config.Gates)
 	}
 	return nil
@@ -90,7 +91,8 @@ func (b *Bed) AddHopUser(ctx context.Context, udp bool) (*Client, error) {
 	for range len(b.HopUsers) + 1 {
 		h.Addr = h.Addr.Next()
 	}
-	if h.ns, err = r.newNamespace(); err != nil {
+	h.ns, err = r.newNamespace()
+	if err != nil {
 		return nil, err
 	}
 	hop := b.Hop.Host.ns

@@ -43,7 +43,8 @@ func newNeighbours(r *router) *neighbours {
 }
 
 func (n *neighbours) connect() (_ *netns.Namespace, err error) {
-	if n.ns, err = netns.New(); err != nil {
+	n.ns, err = netns.New()
+	if err != nil {
 		return nil, err
 	}
 	if err := n.router.attachDevice(n.ns); err != nil {

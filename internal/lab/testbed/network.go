@@ -187,14 +187,16 @@ func (n *Network) makeDir(dir string) (err error) {
 	if old, _ := os.ReadDir(dir); len(old) > 0 {
 		return fmt.Errorf("%s is not empty", dir)
 	}
-	if n.Dir, err = filepath.Abs(dir); err != nil {
+	n.Dir, err = filepath.Abs(dir)
+	if err != nil {
 		return err
 	}
 	return os.MkdirAll(dir, 0o700)
 }
 
 func (n *Network) startMiddlebox(c NetworkConfig) (err error) {
-	if n.History, err = history.Create(filepath.Join(n.Dir, HistoryFile)); err != nil {
+	n.History, err = history.Create(filepath.Join(n.Dir, HistoryFile))
+	if err != nil {
 		return err
 	}
 	n.onClose(n.History.Close)
@@ -237,11 +239,13 @@ func (n *Network) startMiddlebox(c NetworkConfig) (err error) {
 }
 
 func (n *Network) startOrigin() (err error) {
-	if n.OriginHost, err = n.addHost("origin", originZone); err != nil {
+	n.OriginHost, err = n.addHost("origin", originZone)
+	if err != nil {
 		return err
 	}
 	addr := n.OriginHost.Endpoint(8000).String()
-	if n.Origin, err = on(n.OriginHost, func() (*origin.Server, error) { return origin.Listen(addr, n.History) }); err != nil {
+	n.Origin, err = on(n.OriginHost, func() (*origin.Server, error) { return origin.Listen(addr, n.History) })
+	if err != nil {
 		return err
 	}
 	n.onClose(n.Origin.Close)

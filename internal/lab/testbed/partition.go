@@ -97,7 +97,8 @@ func (n *Network) Delay(a, b *Host, rtt time.Duration) error {
 		return err
 	}
 	if r.detour == nil {
-		if r.detour, err = newDetour(r); err != nil {
+		r.detour, err = newDetour(r)
+		if err != nil {
 			return err
 		}
 		if err := r.ns.IP("route add default dev detour table 100"); err != nil {

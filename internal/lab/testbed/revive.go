@@ -52,7 +52,8 @@ func (b *Bed) FollowMoves(ctx context.Context) error {
 		if i < 0 || b.Relays[i].Addr == r.Addr {
 			continue
 		}
-		if b.Relays[i].Addr = r.Addr; b.config.OnMove != nil {
+		b.Relays[i].Addr = r.Addr
+		if b.config.OnMove != nil {
 			b.config.OnMove(b.Relays[i])
 		}
 	}

@@ -51,7 +51,8 @@ func newRouter(c NetworkConfig) (_ *router, err error) {
 	if c.Crowded {
 		r.grain = time.Millisecond
 	}
-	if r.ns, err = r.newNamespace(); err != nil {
+	r.ns, err = r.newNamespace()
+	if err != nil {
 		return nil, err
 	}
 	if err := r.ns.Sysctl("net/ipv4/ip_forward=1", "net/ipv6/conf/all/forwarding=1",
@@ -73,7 +74,8 @@ func (r *router) connect(h *Host, z zone, i int) (err error) {
 	if z != subscriberZone && i > perZone {
 		return fmt.Errorf("there is room for %d namespaces of each kind of server; use sockets for more", perZone)
 	}
-	if h.ns, err = r.newNamespace(); err != nil {
+	h.ns, err = r.newNamespace()
+	if err != nil {
 		return err
 	}
 	h.Addr = zoneAddr(z, i)
@@ -137,7 +139,8 @@ func (r *router) attach(box *middlebox.Box) error {
 	if err != nil {
 		return err
 	}
-	if r.attachment, err = tunbox.Attach(box, device, r.grain); err != nil {
+	r.attachment, err = tunbox.Attach(box, device, r.grain)
+	if err != nil {
 		device.Close()
 		return err
 	}

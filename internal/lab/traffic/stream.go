@@ -125,7 +125,8 @@ func (s *Stream) CloseWrite() error {
 	if !ok {
 		return fmt.Errorf("a %T cannot be half-closed", s.conn)
 	}
-	if s.endWriting(half.CloseWrite()); s.writeErr == nil {
+	s.endWriting(half.CloseWrite())
+	if s.writeErr == nil {
 		s.rec.WriteEnd = history.FIN
 	}
 	return s.writeErr

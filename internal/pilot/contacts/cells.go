@@ -52,7 +52,8 @@ func (d *Directory) LearnCells(sealed []byte) (changed bool) {
 }
 
 func (d *Directory) setCells(list fleet.CellList) {
-	if d.cells, d.all = list, nil; len(list.Addresses) > 0 {
+	d.cells, d.all = list, nil
+	if len(list.Addresses) > 0 {
 		d.lastCells = list.Relays()
 	}
 }

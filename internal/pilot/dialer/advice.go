@@ -121,7 +121,8 @@ func (s *Situation) dialsEnd() (at Time) {
 func (s *Situation) followAdvice(w *want) {
 	relay, kind := s.heardWay()
 	first := s.History.last == s.Queries.asked
-	if w.blocked = true; relay == nil && (!first || s.udpIsSpared()) {
+	w.blocked = true
+	if relay == nil && (!first || s.udpIsSpared()) {
 		return
 	}
 	w.relay, w.prospect = relay, s.evade(kind)

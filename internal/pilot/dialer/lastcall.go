@@ -258,9 +258,11 @@ func (s *Situation) aimAtDeadline(w *want, budget dial.Gate) {
 	default:
 		next, ok := s.nextSlot(s.placesForCall(budget))
 		w.lastCall, w.call, w.blocked, w.spread, w.reserve = true, s.forecast(), true, 0, 0
-		if w.notBefore = s.Deadline + 1; ok {
+		w.notBefore = s.Deadline + 1
+		if ok {
 			w.notBefore, w.Dial.Kind, w.Dial.Patience = s.aim()-next.before, s.kindOver(next.transport), next.patience
-			if w.uplink, w.cdn = s.uplinkAfter(next.uplink), next.cdn; next.mirror {
+			w.uplink, w.cdn = s.uplinkAfter(next.uplink), next.cdn
+			if next.mirror {
 				w.fetchRelays(next.patience)
 			}
 		}

@@ -37,7 +37,8 @@ const (
 func (s *Situation) start() want {
 	uplink, device := s.uplink(s.History.attempts)
 	w := s.in(Start, s.rescueKind(device))
-	if w.uplink, w.Dial.Patience = uplink, longDial; w.Dial.Kind.FirstRepeat() < singleShot {
+	w.uplink, w.Dial.Patience = uplink, longDial
+	if w.Dial.Kind.FirstRepeat() < singleShot {
 		w.Dial.Patience = firstDial
 	}
 	if s.Pool.Any((*pool.Carrier).Unanswered) {
@@ -106,7 +107,8 @@ func (s *Situation) rescue() want {
 		w.notBefore = s.Pool.Budget.AffordsAt(now, dial.Use{Dial: true, Sends: s.repeats(w.Dial.Kind), Elsewhere: s.mayWorkElsewhere(uplink)})
 	}
 	w.notBefore, w.Dial.Patience = min(w.notBefore, due), s.patience(w.prospect)
-	if s.aimAtDeadline(&w, budget); due < s.Pool.Began()+savesAfter {
+	s.aimAtDeadline(&w, budget)
+	if due < s.Pool.Began()+savesAfter {
 		w.notBefore = min(w.notBefore, due) // the deadline may be earlier than that, as after a sleep
 	}
 	s.listenLonger(&w, h.attempts >= quick)

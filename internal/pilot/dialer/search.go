@@ -56,7 +56,8 @@ func (s *Situation) paceSearch(w *want) (wanted bool) {
 		notBefore = min(notBefore, s.Pool.Budget.Promised())
 	}
 	w.notBefore, w.reserve, w.urgent, w.Leisurely = max(w.notBefore, notBefore), 0, true, false
-	if w.spread = min(w.spread, modes[Outage].spread); w.Victim == nil {
+	w.spread = min(w.spread, modes[Outage].spread)
+	if w.Victim == nil {
 		w.Victim = s.leastValuable(func(c *pool.Carrier) bool { return c.State == pool.Failed })
 	}
 	return w.prospect.promising()

@@ -48,7 +48,8 @@ func (h *History) on(id dial.UplinkID) *uplinkHistory {
 // upOn takes a dial that has succeeded. A tls carrier beside a quic one does not show that UDP is blocked.
 func (h *History) upOn(p *pool.Pool, c *pool.Carrier) {
 	u := h.on(c.Uplink)
-	if u.fruitless, u.everUp = 0, true; !p.AnyOn(c.Uplink, func(o *pool.Carrier) bool { return o.Alive() && o.Kind < c.Kind }) {
+	u.fruitless, u.everUp = 0, true
+	if !p.AnyOn(c.Uplink, func(o *pool.Carrier) bool { return o.Alive() && o.Kind < c.Kind }) {
 		u.kind = c.Kind
 	}
 }
@@ -142,7 +143,8 @@ func (s *Situation) otherUplink() (w want, needed bool) {
 	}
 	if last := max(past.dialled, past.lost); wait > 0 && last > 0 {
 		// It will probably go unanswered, and its repeats would then take two more places.
-		if w.notBefore, w.Dial.Patient, w.Dial.Patience = last+wait, true, singleShot; listens(w.Dial.Kind) {
+		w.notBefore, w.Dial.Patient, w.Dial.Patience = last+wait, true, singleShot
+		if listens(w.Dial.Kind) {
 			w.Dial.Longer, w.Dial.Patience = shortDial-singleShot, shortDial
 		}
 	}

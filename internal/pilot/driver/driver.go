@@ -61,7 +61,8 @@ func (d *Driver) Drive(now pilot.Time) {
 	for again := true; again; again = d.act(now) || d.pilot.Planned() {
 		d.host.Transmit(now)
 	}
-	if d.driving = false; d.watchRoutes(now) {
+	d.driving = false
+	if d.watchRoutes(now) {
 		d.Drive(now)
 		return
 	}

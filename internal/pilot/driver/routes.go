@@ -32,10 +32,12 @@ func (d *Driver) watchRoutes(now pilot.Time) bool {
 		w.since = session.Never
 		return d.watchUplinks(now)
 	}
-	if w.since = min(w.since, now); now < w.next {
+	w.since = min(w.since, now)
+	if now < w.next {
 		return false
 	}
-	if w.next = now + watchSeldom; now < w.since+oftenFor {
+	w.next = now + watchSeldom
+	if now < w.since+oftenFor {
 		w.next = now + watchOften
 	}
 	w.last = now

@@ -119,7 +119,8 @@ func (s *Session) Lapsed() bool { return s.lapsed }
 
 func (s *Session) lapse(now Time) {
 	s.DropAll(now)
-	if s.lapsed = true; s.search == nil && !s.draining {
+	s.lapsed = true
+	if s.search == nil && !s.draining {
 		s.nextIdentity = new(s.m.newIdentity())
 	}
 }

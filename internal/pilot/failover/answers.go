@@ -25,7 +25,8 @@ type reading struct {
 }
 
 func (a *answers) add(now Time, p Pong) {
-	if a.ponged = now; p.Bunched {
+	a.ponged = now
+	if p.Bunched {
 		a.bunched++
 	} else {
 		a.pongs++

@@ -135,7 +135,8 @@ func (a *arbiter) hear(r reading, standby bool, w join.Welcome) {
 	default:
 		a.primaryStatus = othersSayDead
 	}
-	if a.willing++; !standby || a.primaryStatus == nobodyKnows {
+	a.willing++
+	if !standby || a.primaryStatus == nobodyKnows {
 		a.willing = 0
 	}
 }

@@ -258,7 +258,8 @@ func (m *Manager) Open(now Time, destination []byte) (*session.Stream, error) {
 	}
 	s := m.opener()
 	s.streams++
-	if s.use(now); s.notice.rumoured > 0 {
+	s.use(now)
+	if s.notice.rumoured > 0 {
 		s.Core.Probe(now)
 	}
 	return s.Core.Open(now, destination), nil
@@ -308,7 +309,8 @@ func (m *Manager) Describe(status *report.Status, clock func(Time) time.Time) {
 	status.BytesSent, status.BytesReceived, status.ExitIPv6 = m.sent, m.received, m.ExitReachesIPv6()
 	for _, s := range m.sessions {
 		stats := s.Core.Stats()
-		if status.Streams += s.streams; s.standbyMissing {
+		status.Streams += s.streams
+		if s.standbyMissing {
 			status.Streams -= s.Core.Whole() // their programs have finished with them
 		}
 		status.BytesSent += stats.PayloadSent
@@ -323,7 +325,8 @@ func (m *Manager) Describe(status *report.Status, clock func(Time) time.Time) {
 			status.Standby = 0
 		}
 		status.Idle, status.RTT, status.Loss = s.Core.Idle(), stats.RTT, stats.Loss
-		if status.ResumeBy = (time.Time{}); s.waiting {
+		status.ResumeBy = (time.Time{})
+		if s.waiting {
 			status.ResumeBy = clock(s.ResumeBy())
 		}
 	}

@@ -102,7 +102,8 @@ func (s *Session) evicted(now Time, flow session.FlowID) {
 func (m *Manager) CloseFlow(now Time, flow session.FlowID) {
 	for _, s := range m.sessions {
 		s.Core.CloseFlow(now, flow)
-		if delete(s.flows.open, flow); s.draining {
+		delete(s.flows.open, flow)
+		if s.draining {
 			m.host.Replan()
 		}
 	}

@@ -11,7 +11,8 @@ const fullRound = 2
 // noteFull follows a round in which no exit started the session.
 func (s *Session) noteFull() {
 	was := s.Sparing
-	if s.Sparing = s.search.full > 0; s.Sparing && !was {
+	s.Sparing = s.search.full > 0
+	if s.Sparing && !was {
 		s.log(report.Event{Name: report.ExitsFull, Reason: s.fullBecause})
 	}
 }

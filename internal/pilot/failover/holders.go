@@ -34,7 +34,8 @@ func (h *holders) deny(exit uint16) {
 
 // hearOfHolders takes another exit's answer to a question or a takeover.
 func (s *Session) hearOfHolders(from uint16, w join.Welcome) {
-	if s.witness = from; w.Primary == join.Gone {
+	s.witness = from
+	if w.Primary == join.Gone {
 		s.deny(s.exit)
 	}
 	if from == s.exit && w.Verdict == join.NotHere {
@@ -110,7 +111,8 @@ func (s *Session) endDeadStreams(now Time) {
 // stepAside leaves s the streams that it has sent, and gives the others and its flows to a session that can serve them.
 func (s *Session) stepAside(now Time) {
 	m := s.m
-	if s.stalled = true; s.witness == 0 || m.stopped {
+	s.stalled = true
+	if s.witness == 0 || m.stopped {
 		return
 	}
 	if s == m.Lead() {

@@ -42,7 +42,8 @@ func (s owner) Hello(exit uint16, intent join.Intent) ([32]byte, join.Hello, boo
 func (s owner) KeysLost() { s.opened = s.m.answers.reading }
 
 func (s owner) HandlePacket(now Time, p joiner.Packet) {
-	if s.heard = now; s.waiting || s.notice.pending() {
+	s.heard = now
+	if s.waiting || s.notice.pending() {
 		s.m.host.Replan()
 	}
 	s.m.host.Received(now, p.Join.Carrier, len(p.Plain)+join.Overhead)
@@ -70,13 +71,15 @@ func (s owner) HandleWelcome(now Time, j *joiner.Join, w join.Welcome, keys *joi
 }
 
 func (s *Session) handleResumeAnswer(now Time, j *joiner.Join, w join.Welcome, keys *join.Keys) {
-	if s.answered = now; s.leaveBy != 0 && w.Verdict != join.Accepted {
+	s.answered = now
+	if s.leaveBy != 0 && w.Verdict != join.Accepted {
 		s.leaveBy = now // the goodbye has arrived
 		return
 	}
 	switch w.Verdict {
 	case join.Accepted:
-		if s.heard = now; w.News && !s.Core.Delivering() {
+		s.heard = now
+		if w.News && !s.Core.Delivering() {
 			s.Core.YieldToNotes(now, true)
 		}
 		s.addPath(now, j, keys)
@@ -145,7 +148,8 @@ func (s *Session) HandleNote(now Time, kind session.NoteKind, body []byte) {
 		}
 	case join.NotePledge:
 		if n, err := join.ParsePledge(body); err == nil && n.Serial > s.pledge.Serial {
-			if s.pledge = n; !n.Made {
+			s.pledge = n
+			if !n.Made {
 				s.endOpening()
 				s.Core.SetNote(now, join.NoteReleased, join.Number(uint64(n.Serial)))
 			}
@@ -167,7 +171,8 @@ func (s *Session) HandleNote(now Time, kind session.NoteKind, body []byte) {
 	case join.NoteAllowance:
 		s.handleAllowance(now, body)
 	case join.NoteWarning:
-		if s.warning = printable(body); s.warning != "" {
+		s.warning = printable(body)
+		if s.warning != "" {
 			s.log(report.Event{Name: report.AccountWarning, Reason: s.warning})
 		}
 	default:
@@ -210,10 +215,12 @@ func (s *Session) handleDrain(now Time, n join.Drain) {
 		first = append(first, exit)
 	}
 	left := s.exit
-	if s.flows.keptIn = (join.Ticket{}); slices.Contains(first, s.exit) {
+	s.flows.keptIn = (join.Ticket{})
+	if slices.Contains(first, s.exit) {
 		s.flows.keptIn, left = s.ticket, 0
 	}
-	if s.relinked, s.unhurried, s.Leaving = false, n.Unhurried(), !n.Unhurried(); s.draining {
+	s.relinked, s.unhurried, s.Leaving = false, n.Unhurried(), !n.Unhurried()
+	if s.draining {
 		host.Replan()
 		return
 	}

@@ -17,7 +17,8 @@ func (s *Session) takeOpeningPledge(first join.Run) {
 
 // endOpening follows word of a copy, or a release from the pledge.
 func (s *Session) endOpening() {
-	if s.firstStandby = (join.Run{}); s.pledge.Serial == 0 {
+	s.firstStandby = (join.Run{})
+	if s.pledge.Serial == 0 {
 		s.pledge.Made = false
 	}
 	if s.generation == 0 {

@@ -37,7 +37,8 @@ func (s *Session) planOutlived(now Time) {
 		if !s.missed {
 			at = max(at, now) // an idle client asks its relays too seldom to know
 		}
-		if o.stranded = true; at > s.lost {
+		o.stranded = true
+		if at > s.lost {
 			o.began, s.lost, o.redated = cmp.Or(o.began, s.lost), at, at
 		}
 	case o.redated > 0 && !o.overtime:

@@ -239,7 +239,8 @@ func (s *Session) endRound(now Time) {
 		if silent || len(unasked) > 0 || len(unheard) > 0 {
 			s.DropAll(now)
 			*q = search{intent: q.intent, first: q.first, before: q.before, began: s.m.answers.reading, rounds: q.rounds + 1}
-			if s.cutOff = silent; silent || len(unasked) > 0 {
+			s.cutOff = silent
+			if silent || len(unasked) > 0 {
 				s.stepAside(now)
 			} else {
 				q.about = unheard[q.rounds%len(unheard)]
@@ -264,7 +265,8 @@ func (s *Session) endRound(now Time) {
 		return
 	}
 	pause := 300 * time.Millisecond << min(q.rounds, 3)
-	if s.noteFull(); s.Sparing {
+	s.noteFull()
+	if s.Sparing {
 		pause = 300 * time.Millisecond << min(q.rounds, 4)
 	}
 	if q.refused {
@@ -361,7 +363,8 @@ func (s *Session) handleInquiryAnswer(now Time, j *joiner.Join, w join.Welcome) 
 	s.Drop(now, func(o *joiner.Join) bool { return o.Exit == j.Exit && o.Intent == joiner.Inquiry })
 	if q := s.search; q != nil && q.candidate(j.Exit) != nil {
 		c := q.candidate(j.Exit)
-		if c.inquired = true; w.Verdict == join.Refused {
+		c.inquired = true
+		if w.Verdict == join.Refused {
 			q.refused, s.m.refusal = true, w.Reason
 			s.decline(now, c)
 		}

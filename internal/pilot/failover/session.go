@@ -143,7 +143,8 @@ func (s *Session) begin(now Time, first []uint16) {
 // end resets the streams that were sent, and starts again.
 func (s *Session) end(now Time, name report.EventName, reason session.Reason, finals []session.Final, why string) {
 	s.log(report.Event{Name: name, Exit: s.exit, Epoch: uint64(s.epoch), Reason: why})
-	if s.m.expired = name == report.SessionExpired; s.m.expired {
+	s.m.expired = name == report.SessionExpired
+	if s.m.expired {
 		s.m.expiredAt = now
 	}
 	s.Detach(now)
@@ -202,7 +203,8 @@ func (s *Session) enterEpoch(now Time, j *joiner.Join, w join.Welcome, keys *joi
 }
 
 func (s *Session) addPath(now Time, j *joiner.Join, keys *join.Keys) {
-	if s.welcomed, s.lapsed = now, false; s.nextIdentity != nil {
+	s.welcomed, s.lapsed = now, false
+	if s.nextIdentity != nil {
 		s.nextIdentity = nil
 		s.Drop(now, func(o *joiner.Join) bool { return o.Intent == join.Start && o.Keys == nil })
 	}
@@ -218,7 +220,8 @@ func (s *Session) plan(now Time) {
 	case s.planLeaving(now):
 		return
 	case s.epoch > 0 && s.Troubled && host.Due(now, s.giveUpAt()):
-		if s.nextIdentity = nil; s.emptied {
+		s.nextIdentity = nil
+		if s.emptied {
 			s.end(now, report.SessionLost, session.ReasonLost, nil, "its standby did not return in time")
 		} else {
 			s.end(now, report.SessionExpired, session.ReasonExpired, nil, "no exit could be reached in time")

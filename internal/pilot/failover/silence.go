@@ -88,7 +88,8 @@ func (s *Session) weighWord(now Time) {
 		return
 	}
 	was := s.silence
-	if s.reopenCase(now); deaf {
+	s.reopenCase(now)
+	if deaf {
 		s.deafFor, s.unreachedOn = s.heard-lastAnswer, was.unreachedOn
 	}
 }
@@ -103,7 +104,8 @@ func (s *Session) planSilence(now Time) {
 	s.planRace(now)
 	s.missed = s.missed || !s.Core.Idle()
 	r := s.rule(s.evidence(), s.missed, s.Core.ExitOverloaded())
-	if s.cutOff, s.ease = r.tryOtherRelays, r.ease; r.takeOver && s.hadItsChance(now) {
+	s.cutOff, s.ease = r.tryOtherRelays, r.ease
+	if r.takeOver && s.hadItsChance(now) {
 		if s.copied || !s.mayHold(s.exit) {
 			s.leavePrimary(now)
 			return
@@ -134,7 +136,8 @@ func (s *Session) handlePrimaryStatus(now Time, j *joiner.Join, w join.Welcome, 
 		s.ways = ways{known: w.PrimaryParted, relays: w.Ways}
 	}
 	if j.Exit == s.standby {
-		if s.offer = (offer{}); keys != nil {
+		s.offer = (offer{})
+		if keys != nil {
 			s.offer = offer{j, w, keys}
 		}
 	}
@@ -143,7 +146,8 @@ func (s *Session) handlePrimaryStatus(now Time, j *joiner.Join, w join.Welcome, 
 			s.keeper = j.Exit // the primary may have moved its copy, and been unable to say so
 		}
 		s.hear(s.evidence(), j.Exit == cmp.Or(s.keeper, s.standby), w)
-		if s.hearOfHolders(j.Exit, w); s.ease > 0 && s.willing > 0 {
+		s.hearOfHolders(j.Exit, w)
+		if s.ease > 0 && s.willing > 0 {
 			s.Core.Probe(now)
 		}
 	}
@@ -321,7 +325,8 @@ func (m *Manager) HandleNoExit(now Time, on joiner.CarrierID, exit uint16) (prim
 			s.hearRumour(now)
 			s.cuts.note(now, on, exit)
 			if !slices.Contains(s.unreachedOn, on) {
-				if s.unreachedOn = append(s.unreachedOn, on); s.ease > 0 {
+				s.unreachedOn = append(s.unreachedOn, on)
+				if s.ease > 0 {
 					s.Core.Probe(now) // a slow exit is asked too seldom for the other relays to have their say
 				}
 			}

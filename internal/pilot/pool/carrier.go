@@ -199,7 +199,8 @@ func (p *Pool) Up(now Time, c *Carrier) {
 	}
 	p.Answer(now, c)
 	c.Heard, p.heard, p.answered, p.unheard, c.watched = now, now, now, 0, now
-	if c.restart(now); !c.Kind.Movable() {
+	c.restart(now)
+	if !c.Kind.Movable() {
 		c.first = now + p.jitter(joinFirst)
 	}
 	p.awaitFirstPong(c)
@@ -224,7 +225,8 @@ func (p *Pool) Ended(now Time, c *Carrier, err error) {
 		p.blame(now, c, dial.Unreachable)
 	}
 	if c.Alive() {
-		if c.Reason = reason; c.Kind.Movable() {
+		c.Reason = reason
+		if c.Kind.Movable() {
 			p.noteMiss(now, c)
 		}
 		p.enter(now, c, Failed)
@@ -253,7 +255,8 @@ func (c *Carrier) timeoutReason() string {
 // Close forgets c, and has the owner close it.
 func (p *Pool) Close(now Time, c *Carrier, reason string) {
 	p.judgeClosed(now, c)
-	if p.Budget.Closed(now, c.flow, c.ending); !c.Answered {
+	p.Budget.Closed(now, c.flow, c.ending)
+	if !c.Answered {
 		p.lastUnanswered = now
 	}
 	p.Carriers = slices.DeleteFunc(p.Carriers, func(o *Carrier) bool { return o == c })
@@ -326,7 +329,8 @@ func (p *Pool) watch(now Time, c *Carrier) (started bool) {
 	if started = !p.InUse && !c.awaiting(); started && now >= c.watchTo {
 		c.since = now
 	}
-	if c.watched = now; c.Kind.Ordered() && c.pinged == now && !p.InUse {
+	c.watched = now
+	if c.Kind.Ordered() && c.pinged == now && !p.InUse {
 		c.watched++ // it follows that ping, whose pong may come while TCP still resends it
 	}
 	return started
@@ -339,7 +343,8 @@ func (p *Pool) Heard(now Time, c *Carrier, size int) (tick bool) {
 		c.heardSince = now
 	}
 	c.Confirmed, c.Heard, p.heard, p.unheard = true, now, now, 0
-	if c.Received += uint64(size); !c.Validated {
+	c.Received += uint64(size)
+	if !c.Validated {
 		tick = p.countPassed(now, c, size) || tick
 		c.flow.MayFreeze = !c.Validated
 	}

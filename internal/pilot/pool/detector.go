@@ -136,7 +136,8 @@ func (p *Pool) RoundTrip(now Time, c *Carrier, began Time) {
 	fresh := now-began < slowRoute && began > p.resumed
 	if c.State == Failed && (fresh || p.keepsComing(now, c)) && !p.muted(c) {
 		c.since, c.flow.Parked = now, c.flow.Parked && !p.Outage() // only one flow is excused for ending an outage
-		if c.revived = now; c.slowSince == 0 || c.slowRevived < c.slowSince {
+		c.revived = now
+		if c.slowSince == 0 || c.slowRevived < c.slowSince {
 			c.slowRevived = now
 		}
 		p.acquit(now, c)
@@ -229,7 +230,8 @@ func (p *Pool) probe(now Time, c *Carrier) {
 		} else {
 			p.Ping(now, c)
 		}
-		if c.Held = held || c.Held; c.State == Failed && p.othersWork(now, c) {
+		c.Held = held || c.Held
+		if c.State == Failed && p.othersWork(now, c) {
 			c.ignored++
 		}
 		gap, _ = p.pingGap(now, c)

@@ -55,7 +55,8 @@ func (p *Pool) keepAlive(now Time, c *Carrier) time.Duration {
 
 // announce returns the silence after which c's relay is to send Overdue messages, for a ping that leaves now.
 func (p *Pool) announce(now Time, c *Carrier) time.Duration {
-	if c.nextWithin = p.keepAlive(now, c); p.probesOutage(c) && !p.Congested {
+	c.nextWithin = p.keepAlive(now, c)
+	if p.probesOutage(c) && !p.Congested {
 		c.nextWithin = 0 // if only the pongs are lost, its relay should go on speaking
 	}
 	return c.nextWithin + overdueMargin

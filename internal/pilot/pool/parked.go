@@ -29,7 +29,8 @@ func (p *Pool) beginOutage(reset bool) {
 	for _, c := range p.Carriers {
 		c.Held = c.Held || c.flow.Parked
 		if c.State == Dialing && c.silentFor() < SingleShot {
-			if c.Patience = min(c.Patience, c.silentFor()); reset {
+			c.Patience = min(c.Patience, c.silentFor())
+			if reset {
 				c.Patience = 0 // that is how TCP learns of a new address
 			}
 		}

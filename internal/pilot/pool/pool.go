@@ -121,7 +121,8 @@ func New(now Time, budget *dial.Budget, owner Owner, random *rand.Rand) *Pool {
 // follow every input but [Pool.Sent] and [Pool.Heard], which say when it must.
 func (p *Pool) Tick(now Time, c Conditions) Time {
 	p.notePause(now)
-	if p.wake = Never; c.InUse && !p.InUse {
+	p.wake = Never
+	if c.InUse && !p.InUse {
 		for _, c := range p.Carriers {
 			c.rely(now, now+time.Duration(p.random.Int64N(int64(minGap/2)))) // pings that go together would link the flows
 		}
@@ -132,7 +133,8 @@ func (p *Pool) Tick(now Time, c Conditions) Time {
 		p.backlogFrom = now
 	}
 	p.Budget.InUse = c.InUse
-	if p.Conditions = c; c.Congested && p.Outage() {
+	p.Conditions = c
+	if c.Congested && p.Outage() {
 		p.overrun = now
 	}
 	p.convalescent = p.overrun > 0 && now < p.overrun+convalescence
@@ -145,7 +147,8 @@ func (p *Pool) Tick(now Time, c Conditions) Time {
 		}
 		p.allowForIdleness(c)
 		p.update(now, c)
-		if p.judge(now, c); c.Judged && c.State == Failed {
+		p.judge(now, c)
+		if c.Judged && c.State == Failed {
 			p.judge(now, c)
 		}
 	}
@@ -171,14 +174,16 @@ func (p *Pool) Paused(now Time) {
 	p.resumed, p.unheard = now, 0
 	var first *Carrier
 	for _, c := range p.Carriers {
-		if c.restart(now); c.Alive() && c.Kind.Movable() && !c.flow.Parked && (first == nil || c.promises(first)) {
+		c.restart(now)
+		if c.Alive() && c.Kind.Movable() && !c.flow.Parked && (first == nil || c.promises(first)) {
 			first = c
 		}
 	}
 	// The address may well have changed, so one flow goes ahead to see.
 	for _, c := range p.Carriers {
 		if c != first && c.Up() && c.Kind.Movable() && now > c.flow.LastSent()+failAfter {
-			if c.flow.Parked, c.Held = true, true; !p.InUse {
+			c.flow.Parked, c.Held = true, true
+			if !p.InUse {
 				c.watched = min(c.watched, c.ponged) // or it would finish an old exchange out of turn
 			}
 		}

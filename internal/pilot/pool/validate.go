@@ -88,7 +88,8 @@ func (c *Carrier) frozeAsExpected(now Time) bool {
 // countPassed reports whether that packet has validated c.
 func (p *Pool) countPassed(now Time, c *Carrier, size int) bool {
 	c.bytes, c.packets = c.bytes+size, c.packets+1
-	if c.Validated = c.bytes >= validBytes && c.packets >= validPackets; c.Validated {
+	c.Validated = c.bytes >= validBytes && c.packets >= validPackets
+	if c.Validated {
 		c.filling = 0
 		p.owner.Judged(now, c, dial.Proven)
 	}

@@ -203,7 +203,8 @@ func (p *Pool) witness(now Time, by *Carrier) {
 
 func (p *Pool) blame(now Time, c *Carrier, outcome dial.Outcome) {
 	if !c.Judged {
-		if c.Judged = true; outcome == dial.Froze && c.bytes >= leastAllowance { // with less, its relay may be one that says nothing
+		c.Judged = true
+		if outcome == dial.Froze && c.bytes >= leastAllowance { // with less, its relay may be one that says nothing
 			p.Budget.Froze(now, c.flow)
 		}
 		p.owner.Judged(now, c, outcome)

@@ -119,7 +119,8 @@ func (r *Record) Note(now Time, w Way, outcome dial.Outcome) {
 	e := Entry{Way: w, Outcome: outcome, At: now}
 	old := r.At(now, w.Place())
 	if outcome != dial.Proven {
-		if e.Strikes = 1; old != nil {
+		e.Strikes = 1
+		if old != nil {
 			e.Strikes += old.Strikes
 		}
 	}

@@ -98,14 +98,16 @@ func (c *Controller) measureCapacity(now time.Duration, r reading, v interval) {
 		if k.calm > 1 {
 			k.regain = 0
 		}
-		if k.calm, busy = 0, 1; r.queue > LongQueue {
+		k.calm, busy = 0, 1
+		if r.queue > LongQueue {
 			k.usual, k.regain = min(k.usual, k.rate), max(k.regain, k.usual)
 		}
 	case !queued && r.Paced && yield >= floodYield && !c.target.draining(r.At):
 		c.grow(r, min(v.arrived/(k.rate*c.round.Seconds()), 0.5))
 	}
 	weight := min(max(v.took, 0), usualMemory/8).Seconds() / usualMemory.Seconds()
-	if k.usual += (k.rate - k.usual) * weight; r.Full {
+	k.usual += (k.rate - k.usual) * weight
+	if r.Full {
 		k.busy += (busy - k.busy) * weight
 	}
 	if k.busy > 0.6 {
@@ -121,7 +123,8 @@ func (c *Controller) keepUnderLink(now time.Duration, queued bool) {
 	if !c.link.even() || now >= c.link.at+c.rtt || k.rate <= 1.15*whole {
 		return
 	}
-	if k.rate, k.usual = whole, min(k.usual, 2*whole); !k.settled {
+	k.rate, k.usual = whole, min(k.usual, 2*whole)
+	if !k.settled {
 		k.usual = whole
 	}
 	if queued && c.young() {
@@ -139,7 +142,8 @@ func (c *Controller) grow(r reading, rounds float64) {
 		return
 	}
 	gain := 1.0
-	if k.calm += rounds; k.settled {
+	k.calm += rounds
+	if k.settled {
 		gain = probeQueues * c.queueTarget().Seconds() / max(c.round, 100*time.Millisecond).Seconds()
 		if k.rate < k.regain/2 && k.calm > 1 {
 			gain = maxGain

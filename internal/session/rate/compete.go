@@ -110,7 +110,8 @@ func (c *Controller) compete(now time.Duration) {
 		}
 		return
 	}
-	if m.tentative = m.tentative && !c.overflowed(3); m.tentative {
+	m.tentative = m.tentative && !c.overflowed(3)
+	if m.tentative {
 		if o.lowest > m.first+c.Tolerance() {
 			m.on, c.standing.rounds, c.standing.before = false, 0, k.rate/2
 		}
@@ -170,9 +171,11 @@ func (c *Controller) patience() time.Duration {
 func (c *Controller) levelled(now time.Duration) bool {
 	m, lowest := &c.competition, c.standing.round.lowest
 	moved := (lowest - m.level).Abs() - max(c.emptyQueue(), c.noise)
-	if m.levels++; c.standing.highest < peerQueue && !m.againstTCP(now) {
+	m.levels++
+	if c.standing.highest < peerQueue && !m.againstTCP(now) {
 		// A route may wander by that much, so only each round's step counts.
-		if m.level, m.levelAt = lowest, now; moved > c.rtt/50 {
+		m.level, m.levelAt = lowest, now
+		if moved > c.rtt/50 {
 			m.levels = 0
 		}
 		return m.levels >= levelRounds

@@ -95,7 +95,8 @@ func (c *Controller) Start(rtt time.Duration) {
 
 // Forget says that the link may be a new one. It starts afresh if the rate is below a new session's.
 func (c *Controller) Forget(now, rtt time.Duration) {
-	if c.flight.forget(); c.capacity.rate >= startRate(max(rtt, minRound)) {
+	c.flight.forget()
+	if c.capacity.rate >= startRate(max(rtt, minRound)) {
 		return
 	}
 	c.Start(rtt)
@@ -191,7 +192,8 @@ func (c *Controller) Queued(now time.Duration, s Stamp, delay time.Duration) {
 	c.flight.measure(now, r, c.last, float64(max(c.Bytes(c.round), min(c.Bytes(usualMemory), yieldBytes))))
 	c.capacity.measureStretch(v)
 	c.noteOutage(r, v)
-	if c.judgeQueue(now, r); c.competition.on {
+	c.judgeQueue(now, r)
+	if c.competition.on {
 		c.holdShare(now, r, v)
 	} else {
 		c.measureCapacity(now, r, v)

@@ -62,7 +62,8 @@ func (c *Controller) endDip(now time.Duration) {
 		c.setLimit(now, deepDip*min(low.delivered()/(1-p.usual()), p.limit), dipping)
 		return
 	}
-	if p.agreed = math.Abs(p.above(low.loss, p.background)) <= 2 && low.loss.Value < 0.5; p.agreed {
+	p.agreed = math.Abs(p.above(low.loss, p.background)) <= 2 && low.loss.Value < 0.5
+	if p.agreed {
 		p.background.Add(low.loss.Value, low.loss.Weight, p.background.Weight+low.loss.Weight)
 	} else {
 		p.background = low.loss

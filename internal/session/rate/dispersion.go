@@ -69,7 +69,8 @@ func (c *Controller) Train(now time.Duration, h Haste) int {
 		d.nextAt = now + 2*c.Time(long*packet)
 		return long
 	}
-	if d.nextAt = now + max(trainEvery, c.Time(4*packet)); known && now < m.fullAt+2*c.rtt {
+	d.nextAt = now + max(trainEvery, c.Time(4*packet))
+	if known && now < m.fullAt+2*c.rtt {
 		d.nextAt += 4 * trainEvery
 		return (packets + 1) / 2
 	}

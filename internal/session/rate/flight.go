@@ -51,7 +51,8 @@ func (f *flight) sent(now time.Duration, size int, asks bool, queue time.Duratio
 	if f.asked <= f.through {
 		f.through, f.waitFrom, f.passedAt = f.total, now+f.trip, now+queue // no receipt will come for the rest
 	}
-	if f.total += uint64(size); asks {
+	f.total += uint64(size)
+	if asks {
 		f.asked, f.askedAt, f.blocked = f.total, now, false
 	}
 }
@@ -59,7 +60,8 @@ func (f *flight) sent(now time.Duration, size int, asks bool, queue time.Duratio
 // Arrived takes each packet that is receipted.
 func (c *Controller) Arrived(now time.Duration, s Stamp, size int) {
 	f := &c.flight
-	if f.arrived += uint64(size); s.Total <= f.through {
+	f.arrived += uint64(size)
+	if s.Total <= f.through {
 		return
 	}
 	if now > f.movedAt && s.Full {

@@ -89,7 +89,8 @@ func (l *Limit) Delivered(now time.Duration, sent Stamp, size, window int, budge
 // Dropped notes that the carrier had no room for a packet. Little is then
 // delivered ahead of the next, however much was sent.
 func (l *Limit) Dropped(now time.Duration, sent Stamp) {
-	if l.dropped = true; sent.At >= l.cutAt && now-sent.At > staleDrop {
+	l.dropped = true
+	if sent.At >= l.cutAt && now-sent.At > staleDrop {
 		l.ceiling, l.cutAt = max(int(droppedShare*float64(l.Bytes())), leastCeiling), now
 		l.bytes = min(l.Bytes(), l.ceiling)
 	}

@@ -79,7 +79,8 @@ func (d *Delay) Add(now, rtt time.Duration, sent Stamp, arrival uint32) {
 	d.Excused = min(sent.Lead(), d.oneWay-d.base.Value())
 	d.Queue = d.oneWay - d.Excused - d.base.Value()
 	step, most := d.oneWay-d.Excused-before, 2*d.Noise+time.Millisecond
-	if d.samples = min(d.samples+1, noiseMemory); d.samples < noiseMemory && step < 0 {
+	d.samples = min(d.samples+1, noiseMemory)
+	if d.samples < noiseMemory && step < 0 {
 		// Jitter must be known before it can end the start. A growing queue takes no step down.
 		most = max(most, firstNoise)
 	}
@@ -221,7 +222,8 @@ func (l *Loss) Count(s Stamp, lost bool) {
 		*g = group{id: id}
 	}
 	bit := uint16(1) << (s.Sequence % groupSize)
-	if g.seen |= bit; lost {
+	g.seen |= bit
+	if lost {
 		g.lost |= bit
 	}
 	if s.Close {
@@ -243,7 +245,8 @@ func (l *Loss) Count(s Stamp, lost bool) {
 
 // countFollower takes a packet of g that followed a lost one.
 func (l *Loss) countFollower(g *group, bit uint16) {
-	if l.again.Count(g.lost&bit != 0, 200); g.close&bit != 0 {
+	l.again.Count(g.lost&bit != 0, 200)
+	if g.close&bit != 0 {
 		l.closeBehind.Count(g.lost&bit != 0, 400)
 	}
 }

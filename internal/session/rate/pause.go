@@ -37,7 +37,8 @@ func (c *Controller) testDelay(now time.Duration, r reading) {
 	if p.fall == 0 {
 		c.pauseIfDue(now, r)
 	} else if r.Total > p.total {
-		if p.after++; p.after == pauseReadings {
+		p.after++
+		if p.after == pauseReadings {
 			c.judgePause()
 		}
 	}

@@ -177,7 +177,8 @@ func (c *Controller) Resolved(now time.Duration, s Stamp, streak int) {
 		c.dipAtOnce(now, s)
 	case p.background.Weight < firstPackets, p.background.Weight < youngPackets && p.phase == listening && !s.Paced:
 		// Later it takes only stretches that raised no alarm, which would drag a young estimate low.
-		if p.background.Count(lost, youngPackets); !s.Paced {
+		p.background.Count(lost, youngPackets)
+		if !s.Paced {
 			p.unhurried++
 		}
 		if p.background.Weight <= firstPackets {
@@ -265,7 +266,8 @@ func (c *Controller) listen(now time.Duration, s Stamp, lost bool) {
 	innocent, memory := queues || !s.Paced, max(2000, 50*perRound)
 	switch seen := p.sample.loss; {
 	case p.evidence > alarm && p.evidence > alarm+math.Log1p(perRound/10): // most packets are spared the logarithm
-		if p.high = p.sample; innocent && c.yield() > floodYield {
+		p.high = p.sample
+		if innocent && c.yield() > floodYield {
 			// With only the quiet stretches, an estimate that is too low would stay so.
 			p.background.Add(seen.Value, seen.Weight, memory)
 			p.high.loss = Mean{}

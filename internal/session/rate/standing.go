@@ -93,10 +93,12 @@ func (c *Controller) judgeQueue(now time.Duration, r reading) {
 	} else if r.At < o.began {
 		return
 	}
-	if s.long++; o.lowest < peerQueue {
+	s.long++
+	if o.lowest < peerQueue {
 		s.long = 0
 	}
-	if s.rounds++; c.competition.on {
+	s.rounds++
+	if c.competition.on {
 		c.compete(now)
 	}
 	s.previous, *o = o.lowest, round{began: now, lowest: r.delay}

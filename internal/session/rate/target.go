@@ -80,7 +80,8 @@ func (c *Controller) hurriedRate() float64 {
 
 // steer sets the pacing rates after a reading.
 func (c *Controller) steer(now time.Duration, r reading) {
-	if c.rate, c.urgentRate = c.capacity.rate, c.hurriedRate(); c.competition.on {
+	c.rate, c.urgentRate = c.capacity.rate, c.hurriedRate()
+	if c.competition.on {
 		return
 	}
 	// The queue has moved on since that packet met it.

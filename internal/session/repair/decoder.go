@@ -92,7 +92,8 @@ func (d *Decoder) block(now time.Duration, id uint64) *partial {
 			return b
 		}
 	}
-	if d.Expire(now); len(d.blocks) == history {
+	d.Expire(now)
+	if len(d.blocks) == history {
 		d.drop(d.blocks[0])
 	}
 	b := &partial{id: id, expires: now + patience}

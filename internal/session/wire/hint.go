@@ -35,7 +35,8 @@ func (r *Reader) Hint() (h Hint) {
 	if len(r.rest) == 0 {
 		return h
 	}
-	if h.Bits = r.take(1)[0]; h.Bits&HintTimed != 0 {
+	h.Bits = r.take(1)[0]
+	if h.Bits&HintTimed != 0 {
 		h.Bytes, h.Micros = r.Integer(), r.Integer()
 	}
 	return h

@@ -164,7 +164,8 @@ func (s *schedule) finish(start, now Time, batch []outing) {
 		case woken:
 			s.enqueue(t)
 		case running:
-			if t.state, t.class, t.due = resting, o.nextClass, max(o.nextAt, start); t.due != Never {
+			t.state, t.class, t.due = resting, o.nextClass, max(o.nextAt, start)
+			if t.due != Never {
 				s.wheel.add(t)
 			}
 		default:

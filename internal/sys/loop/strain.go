@@ -36,7 +36,8 @@ func (s *strain) note(now Time, waited time.Duration, class Class) {
 	if now >= s.reviewAt {
 		s.review(now)
 	}
-	if s.turns++; waited > lateAfter[class] {
+	s.turns++
+	if waited > lateAfter[class] {
 		s.late, s.latest[class] = s.late+1, max(s.latest[class], waited)
 	}
 }

@@ -64,7 +64,8 @@ const (
 type list struct{ first *Task }
 
 func (l *list) push(t *Task) {
-	if t.list = l; l.first == nil {
+	t.list = l
+	if l.first == nil {
 		l.first, t.prev, t.next = t, t, t
 		return
 	}

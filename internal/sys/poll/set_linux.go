@@ -55,7 +55,8 @@ func NewSet() (*Set, error) {
 	err = errors.Join(errors.Join(errs[:]...), unix.SetNonblock(s.gateFD, true),
 		control(s.gateFD, unix.EPOLL_CTL_ADD, s.timer, unix.EPOLLIN|unix.EPOLLET),
 		control(s.gateFD, unix.EPOLL_CTL_ADD, s.epoll, unix.EPOLLONESHOT))
-	if s.gate = os.NewFile(uintptr(s.gateFD), "epoll"); err == nil {
+	s.gate = os.NewFile(uintptr(s.gateFD), "epoll")
+	if err == nil {
 		s.gateConn, err = s.gate.SyscallConn()
 	}
 	if err != nil {
@@ -139,7 +140,8 @@ func (s *Set) waitStep(gate uintptr) bool {
 	_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(s.timer), 0, uintptr(unsafe.Pointer(&when)), 0, 0, 0)
 	if w.forSockets || s.listening {
 		event := unix.EpollEvent{Events: unix.EPOLLONESHOT}
-		if s.listening = w.forSockets; w.forSockets {
+		s.listening = w.forSockets
+		if w.forSockets {
 			event.Events |= unix.EPOLLIN
 		}
 		_, _, _ = unix.RawSyscall6(unix.SYS_EPOLL_CTL, gate, unix.EPOLL_CTL_MOD, uintptr(s.epoll), uintptr(unsafe.Pointer(&event)), 0, 0)

@@ -52,7 +52,8 @@ func (s *Search) Unread(c Connection, since time.Time) uint32 {
 
 func (s *Search) lookNear(c Connection) (socket Socket, ok bool) {
 	if s.place == unsought {
-		if s.ends, ok = peerEnds(c); !ok {
+		s.ends, ok = peerEnds(c)
+		if !ok {
 			s.place = nowhere
 		}
 	}
@@ -79,7 +80,8 @@ func (s *Search) lookFar(since time.Time) (socket Socket) {
 // locate tries, once, each place where the socket could be.
 func (s *Search) locate(since time.Time) Socket {
 	seen := s.ends
-	if s.ends.from, s.ends.to = BeforeNAT(unix.IPPROTO_TCP, seen.from, seen.to); s.ends == seen {
+	s.ends.from, s.ends.to = BeforeNAT(unix.IPPROTO_TCP, seen.from, seen.to)
+	if s.ends == seen {
 		if e, ok := masqueraded(seen); ok {
 			s.ends = e
 		}

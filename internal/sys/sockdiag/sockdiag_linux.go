@@ -72,7 +72,8 @@ func count(e ends) (c counts, ok bool) {
 // list them all, which takes milliseconds on a busy machine.
 func ask(protocol uint8, source, destination netip.AddrPort, device int, extensions uint8) []byte {
 	query := make([]byte, requestSize)
-	if query[0], query[1], query[2] = unix.AF_INET6, protocol, extensions; source.Addr().Unmap().Is4() {
+	query[0], query[1], query[2] = unix.AF_INET6, protocol, extensions
+	if source.Addr().Unmap().Is4() {
 		query[0] = unix.AF_INET
 	}
 	binary.BigEndian.PutUint16(query[8:], source.Port())

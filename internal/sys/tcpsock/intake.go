@@ -55,7 +55,8 @@ func (in *Intake) Read(c *Conn, p []byte) (int, error) {
 		return n, err
 	}
 	c.freeReceive()
-	if in.total += int64(n); in.total > firstBurst {
+	in.total += int64(n)
+	if in.total > firstBurst {
 		if now := time.Now(); now.Sub(in.since) > time.Second {
 			in.since, in.recent = now, 0
 		}

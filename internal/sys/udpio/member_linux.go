@@ -39,7 +39,8 @@ func (c *Conn) join(l *loop.Loop) error {
 		m.turn(&c.sys.paused, func() error { return c.sys.raw.Control(read) })
 		return loop.Never, loop.Input
 	}
-	if c.sys.raw, err = m.file.SyscallConn(); err == nil && blocking == nil {
+	c.sys.raw, err = m.file.SyscallConn()
+	if err == nil && blocking == nil {
 		m.watch, err = l.Sockets().Watch(fd, unix.EPOLLIN, m.wake)
 	}
 	if err = errors.Join(err, blocking); err != nil {
@@ -65,7 +66,8 @@ func (m *member) turn(paused *bool, read func() error) {
 		return
 	}
 	for range readsInTurn {
-		if m.watch.Rearm(); read() != nil {
+		m.watch.Rearm()
+		if read() != nil {
 			return
 		}
 		if err := m.reader.deliver(m.handle); err != nil {

@@ -118,7 +118,8 @@ func (r *reader) read(fd uintptr) bool {
 		r.in = inboxes.Get().(*inbox)
 	}
 	var n int
-	if n, r.errno = mmsg(unix.SYS_RECVMMSG, fd, r.in.msgs); r.errno != 0 {
+	n, r.errno = mmsg(unix.SYS_RECVMMSG, fd, r.in.msgs)
+	if r.errno != 0 {
 		n = 0
 	}
 	r.packets, r.more = r.in.unpack(n, r.dialled), n == serverSlots || r.errno != 0 && r.errno != unix.EAGAIN

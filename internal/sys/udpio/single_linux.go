@@ -39,7 +39,8 @@ func (f *fresh) ReadFromUDPAddrPort(p []byte) (int, netip.AddrPort, error) {
 		if err != nil || time.Since(f.came).Abs() <= StaleAfter {
 			return n, from, err
 		}
-		if f.came = f.lastArrival(); time.Since(f.came) <= StaleAfter {
+		f.came = f.lastArrival()
+		if time.Since(f.came) <= StaleAfter {
 			return n, from, nil
 		}
 	}

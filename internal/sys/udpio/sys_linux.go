@@ -23,7 +23,8 @@ type sysConn struct {
 }
 
 func (c *Conn) init() (err error) {
-	if c.sys.raw, err = c.udp.SyscallConn(); err != nil {
+	c.sys.raw, err = c.udp.SyscallConn()
+	if err != nil {
 		return err
 	}
 	return control(c.sys.raw, func(fd int) error {

@@ -48,7 +48,8 @@ func (c *Conn) serve(handle func([]Packet)) error {
 		case err != nil:
 			// Systems differ in how they report ICMP messages and oversized
 			// datagrams, so carry on after any error, but do not spin.
-			if failures++; failures > 100 {
+			failures++
+			if failures > 100 {
 				time.Sleep(10 * time.Millisecond)
 			}
 		case n > 0 && n <= MaxDatagram:

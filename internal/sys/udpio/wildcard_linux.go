@@ -30,7 +30,8 @@ func AnswerAsDialled(group []*Conn) {
 			continue
 		}
 		level, option := unix.IPPROTO_IP, unix.IP_PKTINFO
-		if c.sys.dialled = table; c.sys.ipv6 {
+		c.sys.dialled = table
+		if c.sys.ipv6 {
 			level, option = unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO
 		}
 		_ = control(c.sys.raw, func(fd int) error { return unix.SetsockoptInt(fd, level, option, 1) }) // every kernel has both

@@ -59,13 +59,15 @@ func (b *bucket) arrived(now time.Duration, f *flight, lost bool) {
 	if t == nil {
 		return
 	}
-	if t.arrived++; lost {
+	t.arrived++
+	if lost {
 		t.lost |= 1 << f.place
 	}
 	if t.arrived < t.sent || t.sent < 2*trainEnds || t.sent > longestTrain || t.lost == 0 {
 		return
 	}
-	if b.clipped = b.clipped << 1 & (1<<recentTrains - 1); t.clipped() {
+	b.clipped = b.clipped << 1 & (1<<recentTrains - 1)
+	if t.clipped() {
 		b.clipped |= 1
 	}
 	if bits.OnesCount8(b.clipped) >= clippedTrains {

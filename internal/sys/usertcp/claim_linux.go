@@ -45,7 +45,8 @@ func claim(fd, backlog int, numbering Numbering) (s claimed, err error) {
 		return s, errUnfit
 	}
 	s.Local, s.Remote = addrPort(local), addrPort(remote)
-	if s.tap, err = openTap(fd, s.Local, s.Remote); err != nil {
+	s.tap, err = openTap(fd, s.Local, s.Remote)
+	if err != nil {
 		return s, err
 	}
 	take := func(backlog int) error {
@@ -152,7 +153,8 @@ func freeze(fd int, s *claimed) (err error) {
 	s.SendNext -= uint32(s.Backlog)
 	// Package unix leaves out the two bit fields that follow the options.
 	scales := *(*uint8)(unsafe.Add(unsafe.Pointer(&info.Options), 1))
-	if s.SendScale, s.RecvScale = scales&15, scales>>4; cpu.IsBigEndian {
+	s.SendScale, s.RecvScale = scales&15, scales>>4
+	if cpu.IsBigEndian {
 		s.SendScale, s.RecvScale = s.RecvScale, s.SendScale
 	}
 	s.SendWindow, s.RecvWindow = info.Snd_wnd, max(info.Rcv_wnd, info.Rcv_ssthresh)

@@ -140,7 +140,8 @@ func (c *Conn) handle(packet []byte, fresh []piece) ([]piece, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.m.handle(c.now(), &s, func(offset int64, data []byte) { fresh = append(fresh, piece{offset, data}) })
-	if c.flushLocked(); c.m.closing {
+	c.flushLocked()
+	if c.m.closing {
 		return nil, net.ErrClosed
 	}
 	return fresh, cmp.Or(c.m.err, c.m.ended())

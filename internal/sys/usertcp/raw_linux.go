@@ -94,7 +94,8 @@ func openTap(fd int, local, remote netip.AddrPort) (*tap, error) {
 	t.arrived.L = &t.mu
 	t.to.Set(netip.AddrPortFrom(remote.Addr(), 0), false)
 	if r.local.Is4() {
-		if t.ipv4, err = newIPv4Sender(fd, r.local, remote.Addr()); err != nil {
+		t.ipv4, err = newIPv4Sender(fd, r.local, remote.Addr())
+		if err != nil {
 			return nil, err
 		}
 	}

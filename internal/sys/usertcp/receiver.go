@@ -152,7 +152,8 @@ func (r *receiver) addAck(s *segment, room int) {
 	for _, x := range r.runs[:min(len(r.runs), len(r.latest))] {
 		add(x)
 	}
-	if r.lastAck = r.expected; len(s.sacks) > 0 || len(r.runs) == 0 {
+	r.lastAck = r.expected
+	if len(s.sacks) > 0 || len(r.runs) == 0 {
 		r.ackAt = never
 	}
 }

@@ -75,7 +75,8 @@ func (s *sender) nextLost(now, heardAt time.Duration) *flight {
 	if !s.affords(now, int(f.end-f.start)) {
 		return nil
 	}
-	if f.overtaken = f.serial < s.newest; f.overtaken {
+	f.overtaken = f.serial < s.newest
+	if f.overtaken {
 		if !s.due(now, s.lostAt(f)) {
 			return nil
 		}
@@ -88,7 +89,8 @@ func (s *sender) nextLost(now, heardAt time.Duration) *flight {
 	} else {
 		return nil
 	}
-	if f.resent = true; !f.inherited {
+	f.resent = true
+	if !f.inherited {
 		s.info.Lost++
 	}
 	return f

@@ -160,7 +160,8 @@ func (s *sender) acknowledged(now time.Duration, ack int64, in *segment) {
 		newest = s.remove(now, run{unwrap(uint32(block.Start), s.base, ack), unwrap(uint32(block.End), s.base, ack)}, newest)
 	}
 	data := min(ack, s.written())
-	if s.buffer, s.acked = s.buffer[data-s.acked:], data; len(s.buffer) == 0 {
+	s.buffer, s.acked = s.buffer[data-s.acked:], data
+	if len(s.buffer) == 0 {
 		s.buffer = nil
 	}
 	if len(s.flights) > 0 && s.flights[0].start < ack {
@@ -333,7 +334,8 @@ func (s *sender) nextSegment(now, heardAt time.Duration) (offset int64, data []b
 		return 0, nil, false, false
 	}
 	s.serial++
-	if f.sentAt, f.serial = now, s.serial; f.resent {
+	f.sentAt, f.serial = now, s.serial
+	if f.resent {
 		s.planRepeats(now, f, s.repeatsOf(f))
 	} else {
 		f.firstAt, f.firstSerial = now, s.serial

@@ -24,7 +24,8 @@ func (s *sender) sample(now, rtt time.Duration) {
 	if s.least() > s.info.MinRTT+longQueue {
 		s.queuedTo = now + queueMemory
 	}
-	if s.peak = max(s.peak-s.peak/16, s.samples[2]); now > s.queuedTo {
+	s.peak = max(s.peak-s.peak/16, s.samples[2])
+	if now > s.queuedTo {
 		s.peak = 0
 	}
 	if s.margin > s.usualMargin() {

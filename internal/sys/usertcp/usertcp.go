@@ -97,7 +97,8 @@ func (m *machine) handle(now time.Duration, s *segment, deliver func(offset int6
 	}
 	m.heard, m.heardAt = true, now
 	if age := int32(m.clock(now) - s.echo); m.Timestamps && int32(s.echo-m.echoed) > 0 && age >= 0 {
-		if m.echoed, m.echoedAt = s.echo, now-time.Duration(age)*time.Millisecond; ack > m.acked && !m.unsacked.suspected() { // RFC 7323, section 4.1
+		m.echoed, m.echoedAt = s.echo, now-time.Duration(age)*time.Millisecond
+		if ack > m.acked && !m.unsacked.suspected() { // RFC 7323, section 4.1
 			m.sample(now, time.Duration(age)*time.Millisecond)
 		}
 	}

@@ -174,7 +174,8 @@ func (s *server) forAdmins(handle func(*call) (any, error)) endpoint {
 			return nil, errNoToken
 		}
 		c := &call{Request: r.WithContext(service.WithToken(r.Context(), token)), username: r.PathValue("username")}
-		if c.admin, err = s.service.Admin(r.Context(), token); err != nil {
+		c.admin, err = s.service.Admin(r.Context(), token)
+		if err != nil {
 			return nil, Discreet(err)
 		} else if c.admin == "" {
 			return nil, errNoToken
@@ -183,7 +184,8 @@ func (s *server) forAdmins(handle func(*call) (any, error)) endpoint {
 		if !limiter.(*rate.Limiter).Allow() {
 			return nil, refusal{http.StatusTooManyRequests, fmt.Sprintf("an admin may make %d requests a second", s.perSecond)}
 		}
-		if c.body, err = io.ReadAll(r.Body); err != nil {
+		c.body, err = io.ReadAll(r.Body)
+		if err != nil {
 			return nil, err
 		}
 		return handle(c)

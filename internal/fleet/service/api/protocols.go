@@ -166,7 +166,8 @@ func (c *change) chooseAgain(u authority.User, d details) (err error) {
 	next := choice{Proxies: old.Proxies, Inbounds: map[string]tagList{}, Link: old.Link}
 	if len(c.Proxies) > 0 {
 		next.Link = linkOf(u)
-		if next.Proxies, err = old.replacedBy(c.Proxies, u); err != nil {
+		next.Proxies, err = old.replacedBy(c.Proxies, u)
+		if err != nil {
 			return err
 		}
 	}

@@ -34,7 +34,8 @@ func (s *server) takeCensus(ctx context.Context) (*census, error) {
 		defer func() { some = nil }()
 		return s.withUse(ctx, some, func(r *authority.Registrar, u authority.User, sums directory.Sums) {
 			out.atLeast = out.atLeast || sums[u.ID].Behind
-			if out.bytes += sums[u.ID].Total; !u.Revoked {
+			out.bytes += sums[u.ID].Total
+			if !u.Revoked {
 				out.users++
 				out.byStatus[Describe(r, u).WithUse(sums[u.ID].Sum, false).Status]++
 			}

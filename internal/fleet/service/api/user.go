@@ -141,7 +141,8 @@ func Describe(r *authority.Registrar, u authority.User) *User {
 	if u.QuotaIsTotal {
 		out.Strategy = total
 	}
-	if out.HoldSeconds = orNull(d.Hold.Seconds); !d.Hold.Timeout.IsZero() {
+	out.HoldSeconds = orNull(d.Hold.Seconds)
+	if !d.Hold.Timeout.IsZero() {
 		out.HoldTimeout = &d.Hold.Timeout
 	}
 	return out
@@ -265,7 +266,8 @@ func (c *change) edit(a *fleet.Account) {
 	if c.holds() {
 		a.Expires = time.Time{}
 	} else if c.Expire != nil {
-		if a.Expires = (time.Time{}); *c.Expire != 0 {
+		a.Expires = (time.Time{})
+		if *c.Expire != 0 {
 			a.Expires = time.Unix(int64(*c.Expire), 0).UTC()
 		}
 	}
@@ -297,7 +299,8 @@ func (c *change) edited(d details) details {
 	d.Hold = c.editedHold(d.Hold)
 	d.Protocols = cmp.Or(c.protocols, d.Protocols)
 	setFrom(&d.Note, c.Note)
-	if setFrom(&d.Limit, (*uint64)(c.DataLimit)); d.Limit%1e6 == 0 {
+	setFrom(&d.Limit, (*uint64)(c.DataLimit))
+	if d.Limit%1e6 == 0 {
 		d.Limit = 0
 	}
 	return d

@@ -106,12 +106,14 @@ func (s span) has(t time.Time) bool { return !t.Before(s.from) && !t.After(s.to)
 func (q query) span(now time.Time, fromName, toName string) (s span, err error) {
 	s = span{now.AddDate(0, 0, -30), now}
 	if text := q.get(fromName); text != "" {
-		if s.from, err = parseMoment(text); err != nil {
+		s.from, err = parseMoment(text)
+		if err != nil {
 			return s, fmt.Errorf("%s: %w", fromName, err)
 		}
 	}
 	if text := q.get(toName); text != "" {
-		if s.to, err = parseMoment(text); err != nil {
+		s.to, err = parseMoment(text)
+		if err != nil {
 			return s, fmt.Errorf("%s: %w", toName, err)
 		} else if s.to.Before(s.from) {
 			return s, errDates

@@ -164,7 +164,8 @@ func (s *Sheet) decode(yield func(Entry) bool) bool {
 		var fields [3]uint64
 		for i := range fields {
 			n := 0
-			if fields[i], n = binary.Uvarint(body); n <= 0 {
+			fields[i], n = binary.Uvarint(body)
+			if n <= 0 {
 				return false
 			}
 			body = body[n:]

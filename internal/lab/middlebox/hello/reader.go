@@ -97,7 +97,8 @@ func (r *Reader) read(handshake cryptobyte.String, transport byte) {
 		}
 		r.finish()
 	default:
-		if r.Split = len(r.stream) > 0; r.packets >= maxPackets {
+		r.Split = len(r.stream) > 0
+		if r.packets >= maxPackets {
 			r.finish()
 		}
 	}

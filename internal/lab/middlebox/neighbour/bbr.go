@@ -129,7 +129,8 @@ func (b *bbr) takeRate(a ack) {
 
 func (b *bbr) changeState(d *Download, a ack, newRound bool) {
 	if newRound && !b.full {
-		if b.flatRounds++; b.rate() >= 1.25*b.bestRate {
+		b.flatRounds++
+		if b.rate() >= 1.25*b.bestRate {
 			b.bestRate, b.flatRounds = b.rate(), 0
 		}
 		b.full = b.flatRounds >= 3

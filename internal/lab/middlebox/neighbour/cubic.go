@@ -42,7 +42,8 @@ func (c *cubic) congested(d *Download, timeout bool) {
 		c.peak = d.window
 	}
 	d.window = max(cubicBeta*d.window, 2)
-	if c.threshold, c.reno, c.knowsPeak = d.window, 0, !timeout; timeout {
+	c.threshold, c.reno, c.knowsPeak = d.window, 0, !timeout
+	if timeout {
 		c.peak = 0
 	}
 }

@@ -108,7 +108,8 @@ type ack struct {
 func Start(a Algorithm, now, rtt time.Duration, data, acks Path, rng *rand.Rand) *Download {
 	now += rtt
 	d := &Download{data: data, acks: acks, window: initialWindow, now: now, deliveredAt: now, lastSentAt: now, srtt: rtt, rttvar: rtt / 2}
-	if d.control = newCubic(); a == BBR {
+	d.control = newCubic()
+	if a == BBR {
 		d.control = newBBR(d, rng)
 	}
 	return d
@@ -190,12 +191,14 @@ func (d *Download) send() {
 func (d *Download) acknowledge(number int) {
 	a := ack{inFlight: d.inFlight.len()}
 	for d.sent-d.inFlight.len() < number {
-		if a.segment = d.inFlight.pop(); !a.segment.lost {
+		a.segment = d.inFlight.pop()
+		if !a.segment.lost {
 			a.acked++
 			continue
 		}
 		d.stream.lose(a.piece)
-		if a.lost++; !d.recovering {
+		a.lost++
+		if !d.recovering {
 			d.control.congested(d, false)
 			d.recovering, d.recoverUntil = true, d.sent
 		}

@@ -83,7 +83,8 @@ func (p *Proxy) nextCourier() (*courier, error) {
 // newCourier returns one that lasts as long as the proxy.
 func (p *Proxy) newCourier() (c *courier, err error) {
 	c = &courier{proxy: p, waiting: map[time.Duration]*parcel{}}
-	if c.line, err = delay.NewLine(func(_ []byte, due *parcel) { c.send(due) }); err != nil {
+	c.line, err = delay.NewLine(func(_ []byte, due *parcel) { c.send(due) })
+	if err != nil {
 		return nil, err
 	}
 	p.tasks.Go(func() {

@@ -62,10 +62,12 @@ func openUDP(conn *net.UDPConn) (*udpio.Conn, error) {
 
 func (p *Proxy) serveUDP(conn *net.UDPConn, r Route) (err error) {
 	u := &udpRoute{Proxy: p, Route: r}
-	if u.courier, err = p.nextCourier(); err != nil {
+	u.courier, err = p.nextCourier()
+	if err != nil {
 		return err
 	}
-	if u.public, err = openUDP(conn); err != nil {
+	u.public, err = openUDP(conn)
+	if err != nil {
 		return err
 	}
 	p.closeAtEnd(u.public)
@@ -164,7 +166,8 @@ func (u *udpRoute) freePortLocked(from netip.AddrPort) (*port, error) {
 		return nil, err
 	}
 	p := &port{addr: from.Addr(), flows: map[netip.AddrPort]*udpFlow{}}
-	if p.conn, err = openUDP(udp); err != nil {
+	p.conn, err = openUDP(udp)
+	if err != nil {
 		return nil, err
 	}
 	u.nat.ports[p.addr] = append(u.nat.ports[p.addr], p)
@@ -176,11 +179,13 @@ func (n *nat) endLocked(f *udpFlow) {
 	p := f.port
 	delete(n.flows, f.route.key(f.client))
 	p.flows[f.route.Real] = nil
-	if p.live--; p.live > 0 {
+	p.live--
+	if p.live > 0 {
 		return
 	}
 	p.conn.Close()
-	if n.ports[p.addr] = slices.DeleteFunc(n.ports[p.addr], func(o *port) bool { return o == p }); len(n.ports[p.addr]) == 0 {
+	n.ports[p.addr] = slices.DeleteFunc(n.ports[p.addr], func(o *port) bool { return o == p })
+	if len(n.ports[p.addr]) == 0 {
 		delete(n.ports, p.addr)
 	}
 }

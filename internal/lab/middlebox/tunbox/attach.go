@@ -52,7 +52,8 @@ func Attach(box *middlebox.Box, far Device, grain time.Duration) (*Attachment, e
 func (a *Attachment) start() (err error) {
 	for i := range a.lines {
 		// A write fails only when the device is down, which is one more loss.
-		if a.lines[i], err = delay.NewLine(func(p []byte, to Device) { _, _ = to.Write(p) }); err != nil {
+		a.lines[i], err = delay.NewLine(func(p []byte, to Device) { _, _ = to.Write(p) })
+		if err != nil {
 			return err
 		}
 	}

@@ -116,7 +116,8 @@ func Search(ctx context.Context, limits Limits, flaw Flaw) (Result, error) {
 		})
 	}
 	result := x.result
-	if result.States = len(states); result.Broken != "" {
+	result.States = len(states)
+	if result.Broken != "" {
 		for i := len(states) - 1; i > 0; i = int(parents[i]) {
 			result.Trail = slices.Insert(result.Trail, 0, x.describe(states[parents[i]], states[i]))
 		}

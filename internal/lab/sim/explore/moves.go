@@ -169,7 +169,8 @@ func (x *search) upgrade(s *state, exit uint8) {
 
 // choose gives the primary new links to both other exits, and makes it prefer one.
 func (x *search) choose(s *state, exit, preferred uint8) {
-	if s.links[exit]++; s.links[exit] > 1 {
+	s.links[exit]++
+	if s.links[exit] > 1 {
 		s.changes++
 	}
 	x.act(s, step{action: choose, exit: exit, other: preferred}, s.links[exit], func(l *standby.Ledger, _ func(uint16, standby.Message)) {
@@ -222,7 +223,8 @@ func (x *search) greet(s *state, exit uint8) {
 		h = join.Hello{Intent: join.Start}
 	}
 	if s.generation == 0 && s.pledged {
-		if h.FirstStandby = x.firstStandby(s.epoch); x.flaw == AnyRun {
+		h.FirstStandby = x.firstStandby(s.epoch)
+		if x.flaw == AnyRun {
 			h.FirstStandby.Boot = self(s, exit).Boot
 		}
 	}

@@ -75,7 +75,8 @@ func (x *search) seal(s *state, exit uint8, h join.Hello) {
 		s.from = 0
 	}
 	s.owed = s.owed && (s.pledged || x.flaw == NoPledge) && untouched > 0 && max(untouched, uint64(s.from)) <= request
-	if s.sentIn[s.epoch+1] = s.owed; s.owed {
+	s.sentIn[s.epoch+1] = s.owed
+	if s.owed {
 		x.result.Resends++
 	}
 	s.serial, s.pledged, s.from = 0, false, 0

@@ -141,7 +141,8 @@ func (x *search) initial() state {
 func (x *search) steps(s state, visit func(step, state)) {
 	try := func(st step, change func(*state)) {
 		next := s
-		if change(&next); next != s {
+		change(&next)
+		if next != s {
 			next.network = x.without(next.network, func(m *message) bool { return x.spent(&next, m) })
 			visit(st, next)
 		}

@@ -126,10 +126,12 @@ func prepare(t testing.TB, profile string, c testbed.NetworkConfig) testbed.Netw
 		NeedNamespaces(t)
 	}
 	var err error
-	if c.Policy, err = middlebox.Parse(profile); err != nil {
+	c.Policy, err = middlebox.Parse(profile)
+	if err != nil {
 		t.Fatal(err)
 	}
-	if c.Dir, err = os.MkdirTemp(t.ArtifactDir(), "net"); err != nil {
+	c.Dir, err = os.MkdirTemp(t.ArtifactDir(), "net")
+	if err != nil {
 		t.Fatal(err)
 	}
 	return c
