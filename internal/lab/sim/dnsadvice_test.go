@@ -30,7 +30,7 @@ func TestOneQueryFindsTheRelaysThatNeighboursStillReach(t *testing.T) {
 	t.Parallel()
 	asked := 0
 	for seed := range uint64(3) {
-		var askedAt, resumedAt time.Duration
+		var blockedAt, askedAt, resumedAt time.Duration
 		queries := queriesIn(t, "clean", seed+1, inCrowd(withZone(browse(settled, 10*second, func(r *trial) {
 			count := r.onEvent
 			r.onEvent = func(e report.Event) {
@@ -40,8 +40,17 @@ func TestOneQueryFindsTheRelaysThatNeighboursStillReach(t *testing.T) {
 					resumedAt = r.Now
 				}
 			}
+			blockedAt = r.Now
 			burnInUse(10)(r)
 		}))))
+		first := resumedAt
+		if queries > 0 {
+			first = askedAt
+		}
+		// That is 3 s to notice the block, and one dial over TCP.
+		if took := first - blockedAt; took < 0 || took > 5500*time.Millisecond {
+			t.Errorf("seed %d: it asked or resumed %v after the block", seed+1, took)
+		}
 		// That is time for one dial.
 		if took := resumedAt - askedAt; queries > 1 || queries == 1 && (took < 0 || took > 2*second) {
 			t.Errorf("seed %d: %d queries, and the session resumed %v after the last", seed+1, queries, took)
