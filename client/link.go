@@ -130,6 +130,7 @@ func (l *link) dial(ctx, unanswered context.Context, uplinks *uplink.Finder, out
 		Longer:    out.Longer,
 		AnswerBy:  answerBy,
 		Lossy:     out.Lossy,
+		Lavish:    out.Lavish,
 		Lossless:  out.Lossless,
 		Early:     true,
 	}, l)

@@ -104,3 +104,18 @@ A hop whose gates were all blocked in its first minute lost that shot in 1 of 30
 
 Each copy costs about 1.7 KB of a freeze allowance at that loss, and a rescue may land on a relay that freezes, so four were not taken. The third goes only in a patient dial of a session that has measured loss.
 Letting the dial repeat itself was weighed and not built: its repeat would take the place in which an old flow finds the end of a blackout, and blackouts are the commoner fault.
+
+### Six copies where nothing freezes
+
+`TestUsersOutlastTheBlockingOfAHopsGates` then failed again, with 25 failed requests in a run of 65 s. Its events were not kept, but that is what a lost single shot looks like, and three copies still lose one shot in 60.
+The only reason against more copies was the freeze allowance. So a rescue now sends six if one of its carriers has outlived that allowance and no flow is known to freeze. Elsewhere it keeps to three.
+
+| Real dials, 100 ms, 30% loss each way | Dials | Unanswered after 0.9 s |
+|---|---|---|
+| Three copies | 2,000 | 35 |
+| Six | 2,000 | 0 |
+
+The cost is about 7.5 KB more for each dial of an outage on a lossy link, and a burst that no browser sends.
+
+The simulator still sends three copies. With six its stalls hardly changed (`blocked-early`, mean 2.72 s against 2.88), since it answers a hello only once and a real relay repeats its answer.
+The further packets also shift its random draws. Seed 71000918 of `TestUnluckyJoinIsInTimeForItsStreams` then drew other faults, a throttle of 64 kbit/s on the last carrier at 30% loss, and failed by that known issue. The other long tests of the pilot and the simulator passed.

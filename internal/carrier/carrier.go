@@ -113,6 +113,9 @@ type Options struct {
 	// Lossless says that other carriers are losing nothing. A Patient dial then sends
 	// its hello once, as a browser does. Otherwise it sends it twice, or three times if the link is Lossy.
 	Lossless bool
+	// Lavish says that much depends on the dial, and that its bytes use up no freeze allowance.
+	// A Patient dial on a Lossy link then sends its hello six times.
+	Lavish bool
 	// Early lets a quic dial return a round trip sooner: once the relay has
 	// proved who it is, and before it has accepted the secret. Messages sent at
 	// once then travel with the request. A refusal or a time-out that would have

@@ -82,6 +82,7 @@ func (p *Pilot) planDial(now Time) {
 	case dialer.NoErrand:
 		out.Target, out.Route, out.Lean, out.Patient = new(dialer.WayOf(&c.Dial).Target(&c.Relay)), c.Route, c.Lean, c.Patient
 		out.Longer, out.Lossy = c.Longer, lead.Core.Stats().Loss > copiesFrom && !p.pool.Congested
+		out.Lavish = p.pool.Outage() && p.outlivedFreezes(now)
 		out.Lossless = p.pool.Lossless() && p.pool.Any(func(o *pool.Carrier) bool { return o.Alive() && o.Trusted() })
 	case dialer.AskAdvice:
 		out.Question = p.question()
@@ -289,3 +290,8 @@ func (p *Pilot) addressDead(now Time, on []*link) bool {
 
 // GateCount returns what the next process must know of the dials.
 func (p *Pilot) GateCount(now Time) dial.Count { return p.pool.Budget.Count(now) }
+
+// outlivedFreezes reports whether some carrier has carried more than a freeze allows, and none is known to freeze.
+func (p *Pilot) outlivedFreezes(now Time) bool {
+	return p.pool.Any(func(c *pool.Carrier) bool { return c.Validated }) && !p.situation(now).Freezes()
+}

@@ -104,6 +104,7 @@ type Output struct {
 	Patient  bool          // Dial: repeat only once a second, until it is answered
 	Longer   time.Duration // Dial: and wait so much more at first
 	Lossy    bool          // Dial: the link loses packets, and has room for copies
+	Lavish   bool          // Dial: no relay answers, and no flow is known to freeze
 	Lossless bool          // Dial: other carriers are losing nothing
 	Event    *report.Event
 	Session  session.Event

@@ -9,8 +9,15 @@ import (
 
 // An outage's dial can be given up before its first repeat, with the next one half a minute away.
 func TestAPatientDialOnALossyLinkNeedsNoRepeatThoughFourDatagramsAreLost(t *testing.T) {
+	expectAnAnswerToOneShot(t, 4, false)
+}
+
+func TestALavishDialNeedsNoRepeatThoughTenDatagramsAreLost(t *testing.T) {
+	expectAnAnswerToOneShot(t, 10, true)
+}
+
+func expectAnAnswerToOneShot(t *testing.T, toLose int, lavish bool) {
 	relay := startRelay(t)
-	toLose := 4
 	p := newPath(t, relay.Addr(), 5*time.Millisecond, func(up bool, _ []byte) bool {
 		if up {
 			toLose--
@@ -18,7 +25,7 @@ func TestAPatientDialOnALossyLinkNeedsNoRepeatThoughFourDatagramsAreLost(t *test
 		return up && toLose >= 0
 	})
 	answered := make(chan struct{})
-	options := carrier.Options{Patient: true, Lossy: true, Longer: time.Hour, Answered: func() { close(answered) }}
+	options := carrier.Options{Patient: true, Lossy: true, Lavish: lavish, Longer: time.Hour, Answered: func() { close(answered) }}
 	go func() { _, _ = tryDial(t, p.target(), options) }() // only its first answer matters
 	select {
 	case <-answered:

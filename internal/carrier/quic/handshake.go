@@ -399,6 +399,8 @@ func (h *handshake) helloCopies() int {
 	switch o := h.options; {
 	case o.Lean:
 		return 1
+	case o.Patient && o.Lossy && o.Lavish:
+		return 6
 	case o.Patient && o.Lossy:
 		return 3
 	case o.Patient && !o.Lossless, h.lossy:

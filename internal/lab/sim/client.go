@@ -34,6 +34,7 @@ type client struct {
 	holdsEnd []time.Duration // when each hold on its flows ends
 	quirks   Quirks
 	onEvent  func(report.Event) // may be nil
+	onDial   func(pilot.Output)
 
 	// What its state folder holds, and when each was saved.
 	gate             dial.Count

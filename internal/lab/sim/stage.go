@@ -30,6 +30,8 @@ type Stage struct {
 
 	Events []report.Event  // the client's
 	Dials  []time.Duration // when the middlebox saw each new flow
+	// LastDial is what the pilot last asked of a carrier's dialer.
+	LastDial pilot.Output
 
 	w      *world
 	client *clientRun
@@ -59,6 +61,7 @@ func NewStageOf(network string, seed uint64, relays, exits int, trace io.Writer)
 		s.Exits = append(s.Exits, Exit{x})
 	}
 	c.onEvent = func(e report.Event) { s.Events = append(s.Events, e) }
+	c.onDial = func(out pilot.Output) { s.LastDial = out }
 	w.OnEvent = func(e middlebox.Event) {
 		w.observe(e)
 		if e.Event == middlebox.EventFlowStart {

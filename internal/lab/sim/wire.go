@@ -86,6 +86,9 @@ func (c *wire) stranded() bool {
 }
 
 func (c *wire) dial(out pilot.Output) {
+	if c.client.onDial != nil {
+		c.client.onDial(out)
+	}
 	c.hello = helloOf(out)
 	if c.tcp() {
 		c.dialTLS(out)
@@ -176,7 +179,7 @@ func (c *wire) dialQUIC(out pilot.Output) {
 	switch {
 	case !out.Patient || out.Lean:
 	case out.Lossy:
-		packets += 4 // its hello goes three times, and is answered once
+		packets += 4 // its hello goes three times, and is answered once; a Lavish dial's further copies are not modelled
 	case !out.Lossless:
 		packets += 2
 	}
