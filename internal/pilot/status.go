@@ -91,7 +91,7 @@ func (p *Pilot) state(now Time) (report.State, string) {
 	case report.Closed:
 		return report.Closed, "The client has stopped."
 	case report.Revoked:
-		return report.Revoked, fmt.Sprintf("The account is no longer served (%s). The client comes back by itself once that is mended. Or ask for a new invite, and give it to the \"relink\" command.", p.sessions.Refusal())
+		return report.Revoked, fmt.Sprintf("The account is no longer served (%s). If the operator renews or resumes it, the client comes back by itself. If it was revoked, ask for a new invite and give it to the \"relink\" command.", p.sessions.Refusal())
 	}
 	t := p.sessions.Lead()
 	serving := slices.ContainsFunc(p.sessions.All(), func(t *failover.Session) bool { return t.Started() && !t.Waiting() })
