@@ -231,6 +231,7 @@ An entry is *current* if no later one overturns its decision or finding. Otherwi
 | [Packages for OpenWrt](packages-for-openwrt.md) | One program for each family of processors, and a kill switch with no gaps | Current |
 | [A client that rests](a-client-that-rests.md) | One thread until it is busy, downloads in pieces, and raw system calls | Current |
 | [A smaller client](a-smaller-client.md) | What each build setting saves, and costs in speed | Current |
+| [Plain code, and the product's size](plain-code.md) | What a program could rewrite, what is left, and lines by folder | Current |
 
 ## Bugs
 
