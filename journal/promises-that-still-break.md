@@ -93,7 +93,7 @@ One run of real processes had 10 cores, seed 62001 and 2,781 faults. Its build w
 | `P2.closes` | `u27` | A destination was closed 357.7 s into a blackout. The history was not kept, so this is not traced, and the same seed does not show it with `--simulate`. |
 
 The plan for that seed cuts an exit off from its relays until 304 s before that close, and upgrades the same exit just before the blackout. [A cut puts the closing off](bugs/a-pause-before-an-outage.md#what-is-left), and the checker allows for that only at the primary that it knows of.
-So it may have missed a draining session's exit. That is a guess.
+So it may have missed a draining session's exit. That guess was wrong: [dead relays had put the deadline off](loose-ends.md#a-destination-that-was-closed-after-358-s).
 
 With `--simulate`, seeds 7001 and 7002 ran at 2cb55afb. The second passed, and the first broke `P3.reach`, `P4.progress` and Recovery. With the build of the real run, both of them and 62001 broke only `recovery.first`, one to three times each.
 A run of this size will seldom pass while the checker asks for a dial that the limit of six may forbid.

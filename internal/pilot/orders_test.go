@@ -195,3 +195,23 @@ func TestAnOldCutOfOtherRelaysClosesNoDestinationLate(t *testing.T) {
 		})
 	}
 }
+
+// An exit puts deadlines off only while it misses two relays or more. A real one counts dead relays among those,
+// but the simulator's counts only relays that are cut off. So here the unused relays are, which alone delays nothing.
+func TestARelayThatDiesInAnOutageClosesNoDestinationLate(t *testing.T) {
+	t.Parallel()
+	testkit.KnownIssue(t, missedGoal, "an exit takes a dead relay for one that is cut off, and keeps its absent sessions for up to five minutes more")
+	const diesAt, deadFor = 100 * second, 20 * second
+	w := newWorld(t, "clean", 1)
+	f := w.busy()
+	for _, r := range w.Invite.Relays {
+		if !w.hasUsed(r) {
+			w.primary().CutOff(r.Addr)
+		}
+	}
+	w.Run(20 * second)
+	used := w.Invite.Relays[slices.IndexFunc(w.Invite.Relays, w.hasUsed)].Addr
+	w.fault("blackout for=500s")
+	w.After(diesAt, func() { w.KillRelay(used, deadFor) })
+	w.untilLate(closesAfterSilence, diesAt+deadFor+closesAfterSilence, "close", f.Closed)
+}

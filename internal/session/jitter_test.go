@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/lab/dist"
 	"larchway.example/larchway/internal/lab/model"
 	"larchway.example/larchway/internal/lab/traffic"
 )
@@ -75,4 +76,34 @@ func TestPagesFindTheRateOfALongLossyJitteryPath(t *testing.T) {
 	if median := pages.Percentile(0.5); median > 3*time.Second {
 		t.Errorf("half of the pages took over %v", median)
 	}
+}
+
+// This is the load of a hop's 50 users, with no download. A busy machine scatters delays about as much. See journal/domestic-hop.md.
+func TestABrowsingCrowdFindsTheRateOfAFastLossyLink(t *testing.T) {
+	t.Parallel()
+	testkit.KnownIssue(t, testkit.MissedGoal, "at 30% loss, a session that only browses can take a link of 100 Mbit/s for one of 25 to 50")
+	const d = 15 * time.Second
+	var slowestPages time.Duration
+	misread, least := 0, math.Inf(1)
+	for seed := range uint64(16) {
+		w := world(t, "lossy,rate-down=100M,rate-up=100M,jitter=3ms", 1+seed)
+		p := w.Connect(4)
+		p.Client.Pool.Stretch(256 << 20)
+		var pages model.Waits
+		w.Every(40*time.Millisecond, d, func() { p.Fetch(new(model.Waits)) })
+		w.Every(300*time.Millisecond, d, func() { p.Page(&pages, traffic.SmallPage) })
+		var rates []float64
+		for w.Run(5 * time.Second); w.Now < d; w.Run(100 * time.Millisecond) {
+			rates = append(rates, p.Exit.Stats().SendRate*8/1e6)
+		}
+		w.Run(10 * time.Second)
+		mbit := dist.Of(rates).Percentile(50)
+		if mbit < 60 {
+			misread++
+		}
+		least, slowestPages = min(least, mbit), max(slowestPages, pages.Percentile(0.5))
+	}
+	testkit.Ceiling(t, "the number of sessions in 16 that allow under 60 Mbit/s", misread, 0, 6)
+	testkit.Floor(t, "the lowest rate, in Mbit/s,", least, 60, 10)
+	testkit.Ceiling(t, "the slowest session's median page", slowestPages, time.Second, 12*time.Second)
 }

@@ -109,3 +109,17 @@ func TestAPhonesPagesDoNotWaitForARetiredCarrier(t *testing.T) {
 		t.Errorf("pages took up to %v, and the median fetch %v", page, fetch)
 	}
 }
+
+// Over UDP, none of these fetches takes 2 s. See journal/a-retired-carrier-and-floods.md.
+func TestAPhonesFetchesAreQuickOnASlowPolicedLink(t *testing.T) {
+	t.Parallel()
+	testkit.KnownIssue(t, testkit.MissedGoal, "on tls, the search for a policer's limit floods a slow link, and fetches take seconds")
+	const link = "tcp-only,rate-down=5M,rate-up=2M,police-down=2500k,police-up=1M,rtt=140ms,vary=30%,jitter=25ms,queue=1s,loss=1%"
+	var runs []model.Result
+	for seed := range uint64(6) {
+		runs = append(runs, testkit.Must(model.Measure(link, "main", 3, 30*time.Second, 1+seed)))
+	}
+	fetches := model.Pool(runs).Fetches
+	testkit.Ceiling(t, "the p90 of fetches", fetches.Percentile(0.9), 2*time.Second, 4*time.Second)
+	testkit.Ceiling(t, "their p99", fetches.Percentile(0.99), 2*time.Second, 10*time.Second)
+}

@@ -20,14 +20,21 @@ func needPhones(t *testing.T) {
 // lossyPhone runs a scenario with a real kernel's CUBIC, and fails if any promise breaks.
 func lossyPhone(t *testing.T, scenario string) *Trial {
 	t.Helper()
-	needPhones(t)
-	c := Config{Tunnels: []string{"built=" + bedtest.Binary(t)}, Seeds: 1, FirstSeed: 1, Duration: 15 * time.Second, Progress: io.Discard}
-	c.Scenarios = testkit.Must(Select(scenario))
-	trial := testkit.Must(Run(t.Context(), c)).Trials[0]
-	testkit.Check(t, trial.Load.Corruption())
+	trial := tryPhone(t, scenario, "")
 	if trial.Error != "" {
 		t.Fatal(trial.Error)
 	}
+	return trial
+}
+
+// tryPhone leaves the trial's error to its caller, and its logs in dir unless that is empty.
+func tryPhone(t *testing.T, scenario, dir string) *Trial {
+	t.Helper()
+	needPhones(t)
+	c := Config{Tunnels: []string{"built=" + bedtest.Binary(t)}, Seeds: 1, FirstSeed: 1, Duration: 15 * time.Second, Dir: dir, Progress: io.Discard}
+	c.Scenarios = testkit.Must(Select(scenario))
+	trial := testkit.Must(Run(t.Context(), c)).Trials[0]
+	testkit.Check(t, trial.Load.Corruption())
 	return trial
 }
 

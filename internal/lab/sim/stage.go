@@ -121,6 +121,9 @@ func (s *Stage) DrainRelay(addr netip.AddrPort) {
 	s.w.relayAt(addr).drain()
 }
 
+// KillRelay crashes a relay, which starts again after d.
+func (s *Stage) KillRelay(addr netip.AddrPort, d time.Duration) { s.w.relayAt(addr).kill(0, d) }
+
 // NarrowTrunks has a relay's trunks drop packets of over size bytes from now on. The checker takes it for stopped.
 func (s *Stage) NarrowTrunks(addr netip.AddrPort, size int) {
 	s.w.note(history.Fault{Kind: history.Stop, Role: "relay", Target: addr.String()})
