@@ -22,7 +22,7 @@ A relay that returns could say that it has restarted, which is [the message that
 
 The simulator's exit counts only cut relays among those that it misses, which is why the seed passed with `--simulate`. `TestARelayThatDiesInAnOutageClosesNoDestinationLate` therefore cuts off the unused relays first. Its destination closes after 425 s. It does not cover the upgrade.
 
-The first of those runs also broke `recovery.steady` twice. In the case that we read, a client made its last four dials for the deadline, its address changed twice around them, and it then waited 50 s, until the first of the four was a minute old. We did not print its budget.
+The first of those runs also broke `recovery.steady` twice. In the case that we read, the client tried its promised dial after 29 s, just as the lab was replacing its address. That failed for want of a route, and the next came 21 s later. The same outage and changes of address broke nothing in 20 simulated runs.
 
 ## Streams that piled up in an outage
 
