@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/net/publicsuffix"
 
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
@@ -34,7 +35,7 @@ parent zone needs. With no flag, it only prints them.`,
 		case *port == 0:
 			return errors.New("--port cannot be 0")
 		case named:
-			return fleet.CheckDNSZone(*name)
+			return checkZoneName(*name)
 		case cmd.Flags().Changed("port"):
 			return errors.New("--port goes with --name")
 		}
@@ -61,6 +62,17 @@ parent zone needs. With no flag, it only prints them.`,
 		}
 		return nil
 	})
+}
+
+// checkZoneName also refuses a whole domain. The name servers' names would lie beside it, where anybody could register them.
+func checkZoneName(name string) error {
+	if err := fleet.CheckDNSZone(name); err != nil {
+		return err
+	}
+	if domain, err := publicsuffix.EffectiveTLDPlusOne(name); err != nil || domain == name {
+		return fmt.Errorf("zone %q: it must be a name under a domain of yours, such as t.example.org, and not a whole domain", name)
+	}
+	return nil
 }
 
 // printDelegation names the servers beside the zone, since they serve no record of their own.

@@ -38,6 +38,9 @@ func (a *Authority) Weaknesses(s NodeSpec) (found []string) {
 	if s.Addr.Port() != 443 {
 		found = append(found, fmt.Sprintf("browsers seldom use port %d. Use 443.", s.Addr.Port()))
 	}
+	if s.IsNameServer() { // it may not move
+		return found
+	}
 	if !s.MayMove() {
 		found = append(found, "once burned, it stays so until you act. Add --spare, or --move-hook and --move-within.")
 	} else if s.Settings.ACME {
