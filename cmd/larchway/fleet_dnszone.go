@@ -55,13 +55,20 @@ parent zone needs. With no flag, it only prints them.`,
 		case zone.Name == "":
 			fmt.Fprintln(cmd.ErrOrStderr(), "The network has no DNS zone.")
 		case len(a.NameServers()) == 0:
-			fmt.Fprintf(cmd.ErrOrStderr(), "Clients ask in %s, but no relay answers for it. Add one with --pool %s, or withdraw the zone.\n", zone.Name, fleet.NameServerPool)
+			warnOfUnservedZone(cmd, a)
 		default:
 			fmt.Fprintf(cmd.ErrOrStderr(), "Clients ask in %s. Its parent zone needs these records:\n", zone.Name)
 			printDelegation(cmd.OutOrStdout(), zone.Name, a.NameServers())
 		}
 		return nil
 	})
+}
+
+// warnOfUnservedZone speaks only if clients would ask in vain, which makes a mass block last longer than it does with no zone.
+func warnOfUnservedZone(cmd *cobra.Command, a *authority.Authority) {
+	if zone, err := a.DNSZone(); err == nil && zone.Name != "" && len(a.NameServers()) == 0 {
+		fmt.Fprintf(cmd.ErrOrStderr(), "Clients ask in %s, but no relay answers for it. Add one with --pool %s, or withdraw the zone.\n", zone.Name, fleet.NameServerPool)
+	}
 }
 
 // checkZoneName also refuses a whole domain. The name servers' names would lie beside it, where anybody could register them.

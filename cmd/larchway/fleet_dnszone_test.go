@@ -32,5 +32,7 @@ func TestADNSZoneNeedsANameServerThatGivesNothingAway(t *testing.T) {
 	d.contains("the records", records, "t.example.org. IN NS t-ns")
 	d.contains("the records", records, ".example.org. IN A 192.0.2.92\n")
 	equal(t, "the records", d.run("fleet dns-zone --offline"), records)
+	d.run("node retire --offline --name ns")
+	d.contains("the report", d.said, "no relay answers for it")
 	equal(t, "the records", d.run("fleet dns-zone --offline --withdraw"), "")
 }

@@ -103,7 +103,7 @@ func stateCommand(cmd *cobra.Command, wanted func() fleet.State) *cobra.Command 
 		return handOverUse(cmd, *name)
 	}
 	run := publishingAfter(cmd, saveUse, func(cmd *cobra.Command, a *authority.Authority) error {
-		written := writesMirror(a)
+		written, answered := writesMirror(a), len(a.NameServers()) > 0
 		change := func() error { return a.SetState(*name, wanted()) }
 		if seized, _ := cmd.Flags().GetBool("seized"); seized { // only "node retire" has the flag
 			id, _ := cmd.Flags().GetUint16("id")
@@ -115,6 +115,9 @@ func stateCommand(cmd *cobra.Command, wanted func() fleet.State) *cobra.Command 
 		fmt.Fprintf(cmd.ErrOrStderr(), "%s is now %s.\n", *name, wanted())
 		if written && !writesMirror(a) {
 			fmt.Fprintln(cmd.ErrOrStderr(), "Warning: no exit in service has a --mirror-dir now, so the mirrors will go stale. Give another one with \"larchway node set\".")
+		}
+		if answered {
+			warnOfUnservedZone(cmd, a)
 		}
 		return nil
 	}).RunE
