@@ -67,3 +67,46 @@ With no zone, the packet traces of 18 runs of `chaos`, `censor` and `outage` wer
 On real processes the query passed through Debian's unbound, with mixed case, strict minimisation and 512 bytes, and once through BIND with strict minimisation. Both had the name server as a stub zone, so no real delegation was tried.
 
 The lab's `block-udp` now spares port 53. In rows with neighbours, a simulated carrier's id tells the exit its kind, as a real one does. In other rows its last bit is still arbitrary, which keeps their histories as they were.
+
+## A test from the manual alone
+
+A second tester ran real processes in network namespaces, with a capture of the clients' packets. NSD served a signed root, `org` and `example.org`, to which the printed records were added unchanged.
+The resolvers validated DNSSEC and began at that root. These links had no loss or delay.
+
+| What was tried | What happened |
+|---|---|
+| Unbound as it comes, strict unbound with 512 bytes, BIND, and dnsmasq before unbound | All gave answers, also for a zone of 56 characters, whose reply has 510 bytes. So did a resolver on IPv6, and the one behind systemd's stub address. |
+| Capitals, a final dot, punycode | Accepted. A URL, a port, spaces, Cyrillic and 57 characters are refused at once. |
+| No zone, no outage, a withdrawn zone, or both exits dead behind live relays | No query |
+| `--no-dns-advice` alone, with `--tun` and on a gateway; the desktop app's switch, clicked in Chromium, and after a restart | No query in any outage |
+| A resolver that is silent, closed, 5 s slow or lying (denial, junk, truncation, a changed byte, another's answer) | No answer was taken, and the next query came after 150 s. A true answer after false ones was taken, and so was one that was 1 s slow. |
+| The name server killed or upgraded; one exit killed or paused; one of two name servers stopped; port 53 taken; `--port` behind a NAT | Answers were back within 0.3 s, or 6.4 s for a paused exit. `fleet status` named the taken port. |
+| A revoked or suspended account, and a replaced link | An empty answer of the usual size |
+| A network and state folders of 66f486e9, upgraded one exit at a time, with old relays and clients beside new | Service went on. Queries worked once the client's exit was upgraded. |
+| The dial limit, by the capture, restarts in an outage included | At most 6 flows in any minute, and at least 1.06 s between two |
+| The bytes of 70 queries from 14 clients | One size, and no run of four bytes twice. The only constant bit is the top one of the X25519 key. |
+
+The Android app and Windows itself were not run.
+
+Three faults were found and fixed:
+
+- For `--name example.org` the command printed a delegation to `example-ns7.org`, which anybody can register. It now refuses a whole domain.
+- Retiring the last name server gave no warning.
+- `node add` advised `--spare` for a name server, and would then have refused it.
+
+Three are open, and are in the known issues:
+
+- All relays were blocked for 20 s while the name server could be reached. Clients that had an answer resumed 40 s after the block ended, and one whose query failed after 0.7 s. The answer closes the parked flows, and the dial that is due at 30 s goes to a second query.
+  `blackout-dns` cannot show that, since a blackout stops the query too.
+- A refused account has no session, so it never learns that the zone is withdrawn. A client that was switched off asks too, until it is back.
+- The third needs no zone. Ten relays were blocked and then freed, and 75 s later another ten were blocked. In 150 s none of 12 clients dialled the two that were left, which had been among the first ten.
+  In the simulator such a client had no carrier after four hours, in 10 seeds of 10. The likely cause is that advice never ages, while a failed dial's demerit lapses in two minutes.
+
+These are the waits from a block of 10 of 12 relays to the end of the next fetch, in seconds. Each row has 7 fresh fleets of 12 real clients on `lossy`, with the same seeds, on three shared cores. The zone was a stub zone of unbound.
+
+| Network | Clients that lost every carrier | Median | p90 | Over 30 s | Worst |
+|---|---|---|---|---|---|
+| No zone | 27 of 84 | 1.5 | 11.3 | 7 | over 150 |
+| With a zone | 17 of 84 | 1.0 | 5.3 | 0 | 9.9 |
+
+By chance fewer clients lost every carrier in the second row, which flatters it. One fleet of each kind was then blocked again and again, 75 s apart. With a zone 1 of 48 waits was over 30 s, at 66 s, and with none 16 of 36 were.
