@@ -94,12 +94,13 @@ Three faults were found and fixed:
 - Retiring the last name server gave no warning.
 - `node add` advised `--spare` for a name server, and would then have refused it.
 
-Three are open, and are in the known issues:
+Four are open, and are in the known issues:
 
+- A client that had seen the zone withdrawn, and went back to an earlier link, asked in it again, since each link has its own saved pass.
 - All relays were blocked for 20 s while the name server could be reached. Clients that had an answer resumed 40 s after the block ended, and one whose query failed after 0.7 s. The answer closes the parked flows, and the dial that is due at 30 s goes to a second query.
   `blackout-dns` cannot show that, since a blackout stops the query too.
 - A refused account has no session, so it never learns that the zone is withdrawn. A client that was switched off asks too, until it is back.
-- The third needs no zone. Ten relays were blocked and then freed, and 75 s later another ten were blocked. In 150 s none of 12 clients dialled the two that were left, which had been among the first ten.
+- The last needs no zone. Ten relays were blocked and then freed, and 75 s later another ten were blocked. In 150 s none of 12 clients dialled the two that were left, which had been among the first ten.
   In the simulator such a client had no carrier after four hours, in 10 seeds of 10. The likely cause is that advice never ages, while a failed dial's demerit lapses in two minutes.
 
 These are the waits from a block of 10 of 12 relays to the end of the next fetch, in seconds. Each row has 7 fresh fleets of 12 real clients on `lossy`, with the same seeds, on three shared cores. The zone was a stub zone of unbound.
