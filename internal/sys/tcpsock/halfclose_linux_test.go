@@ -14,13 +14,22 @@ import (
 )
 
 func TestCutCountsWhatAHalfClosedPeerRead(t *testing.T) {
+	countWhatAHalfClosedPeerRead(t, func(c *Conn) { testkit.Must(io.ReadAll(c)) })
+}
+
+// A FIN stays unread for as long as the upload before it waits.
+func TestCutCountsWhatAHalfClosedPeerReadThoughItsFINIsUnread(t *testing.T) {
+	countWhatAHalfClosedPeerRead(t, func(c *Conn) { testkit.Eventually(t, "the FIN arrives", c.PeerEnded) })
+}
+
+func countWhatAHalfClosedPeerRead(t *testing.T, awaitFIN func(*Conn)) {
 	for _, linger := range []int{0, -1} {
 		c, peer := pair(t)
 		if _, ok := sockdiag.Peer(c); !ok {
 			t.Skip("this kernel does not show its sockets")
 		}
 		testkit.Check(t, errors.Join(peer.CloseWrite(), peer.SetLinger(linger)))
-		testkit.Must(io.ReadAll(c))
+		awaitFIN(c)
 		testkit.Check(t, testkit.Must(peer.SyscallConn()).Control(func(fd uintptr) {
 			testkit.Check(t, unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0))
 		}))

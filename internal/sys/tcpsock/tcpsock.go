@@ -198,7 +198,7 @@ func (c *Stream) Write(p []byte) (int, error) {
 
 // Write notes for Cut whether the peer can still read, which its FIN does not say.
 func (c *Conn) Write(p []byte) (int, error) {
-	if c.sawEOF.Load() {
+	if c.PeerEnded() {
 		if peer, ok := sockdiag.Peer(c); ok && !peer.Orphan {
 			c.readable.Store(c.Written() + uint64(len(p)))
 		}
