@@ -16,6 +16,7 @@ An entry is *current* if no later one overturns its decision or finding. Otherwi
 | [The first release's figures](figures-of-d55d350.md) | What later entries compare with | Replaced by [the present figures](../docs/figures.md) |
 | [Everything that Larchway promises](promise-list.md) | Each promise of the brief and the manual, with an id and its source | Current |
 | [The promises of the fourth release](the-promises-of-the-fourth-release.md) | What an independent record of real processes showed under faults | Current |
+| [The promises of release 0.5](the-promises-of-release-0.5.md) | The same check with a hop, gateways, middleboxes and the upgrade, and the wrong count that it found | Current |
 | [The fourth release's figures](the-fourth-releases-figures.md) | Every trial beside the third release, and what spoiled some runs | Current |
 | [Layers and names](layers-and-names.md) | Which package may import which, and the private words that were replaced | Current |
 | [What the bug fixes cost](what-the-fixes-cost.md) | The main job and the storm, before and after | Current |
