@@ -95,3 +95,31 @@ func TestAtHeavyLossOneQuickDialGoesOverUDP(t *testing.T) {
 		}
 	}
 }
+
+// A young client has one quick dial, and the next is half a minute later. Only its own relays are vouched for.
+func TestAYoungClientWhoseRelaysAreBlockedIsSoonBackWhereNothingFreezes(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	for _, network := range []string{"clean", "lossy"} {
+		const seeds = 20
+		slow := 0
+		for seed := range uint64(seeds) {
+			score := must(Row{Name: "young", network: network, play: func(r *trial) {
+				r.shareAdvice()
+				r.warm(period{20 * second, 30 * second})
+				resumed := false
+				r.onEvent = func(e report.Event) { resumed = resumed || e.Name == report.SessionResumed }
+				r.begin()
+				burnInUse(0)(r)
+				if !r.RunUntil(10*second, func() bool { return resumed }) {
+					slow++
+				}
+				r.end(second)
+			}}.Try(seed+1, false, Options{}))
+			testkit.Check(t, errors.Join(score.Broken...))
+		}
+		if slow > 2 {
+			t.Errorf("on %s, %d of %d clients were not back within 10 s", network, slow, seeds)
+		}
+	}
+}

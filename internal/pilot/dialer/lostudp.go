@@ -97,7 +97,9 @@ func (s *Situation) udp() udpState {
 	}
 	// A carrier over TCP that has fallen silent young has most likely frozen, though an outage leaves nothing to prove that by.
 	frozeSince := state == udpLost && s.History.shortLived > 0
-	if frozeSince || s.Freezes() || s.vouchedInPart() {
+	// A mere sign of freezes is not worth a young client's one quick dial if loss may take its SYN.
+	suspected := s.vouchedInPart() && (state == udpLost || !s.Pool.Lossy())
+	if frozeSince || s.Freezes() || suspected {
 		return state
 	}
 	return udpWorks
@@ -155,8 +157,10 @@ func (s *Situation) refuge(w *want) *fleet.Relay {
 	case s.udp() == udpLost:
 		return r
 	case byChance < refugeDoubt:
-	case others > refuges, others == refuges && !vouched:
+	case others > refuges:
 		return r
+	case others == refuges && !vouched && s.Freezes():
+		return r // with no freeze known, an unused relay gets past a block of these too
 	}
 	return nil
 }
