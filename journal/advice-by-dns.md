@@ -88,15 +88,15 @@ The resolvers validated DNSSEC and began at that root. These links had no loss o
 
 The Android app and Windows itself were not run.
 
-Three faults were found and fixed:
+Four faults were found and fixed:
 
 - For `--name example.org` the command printed a delegation to `example-ns7.org`, which anybody can register. It now refuses a whole domain.
+- A client that had seen the zone withdrawn, and went back to an earlier link, asked in it again, since each link has its own saved pass. It now drops a pass that another link has outdated.
 - Retiring the last name server gave no warning.
 - `node add` advised `--spare` for a name server, and would then have refused it.
 
-Four are open, and are in the known issues:
+Three are open, and are in the known issues:
 
-- A client that had seen the zone withdrawn, and went back to an earlier link, asked in it again, since each link has its own saved pass.
 - All relays were blocked for 20 s while the name server could be reached. Clients that had an answer resumed 40 s after the block ended, and one whose query failed after 0.7 s. The answer closes the parked flows, and the dial that is due at 30 s goes to a second query.
   `blackout-dns` cannot show that, since a blackout stops the query too.
 - A refused account has no session, so it never learns that the zone is withdrawn. A client that was switched off asks too, until it is back.

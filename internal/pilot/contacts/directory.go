@@ -110,6 +110,7 @@ func New(invite *fleet.Invite, saved Saved) *Directory {
 	}
 	if i := slices.IndexFunc(runs, func(s Saved) bool { return s.Invite == d.invite && (len(s.Relays) > 0 || len(invite.Relays) == 0) }); i >= 0 {
 		d.recall(runs[i], standIns)
+		d.forgetOldPass(runs)
 	}
 	return d
 }

@@ -17,5 +17,14 @@ func (d *Directory) LearnPass(raw []byte) (changed bool) {
 	return true
 }
 
+// forgetOldPass drops a recalled pass if a run with another link has seen its zone replaced or withdrawn.
+func (d *Directory) forgetOldPass(runs []Saved) {
+	for _, run := range runs {
+		if other, err := dnsadvice.ParsePass(d.authority, run.Pass); err == nil && other.Zone.Serial > d.pass.Zone.Serial {
+			d.pass, d.rawPass = dnsadvice.Pass{}, nil
+		}
+	}
+}
+
 // Pass returns the latest, and whether its zone is still in use.
 func (d *Directory) Pass() (dnsadvice.Pass, bool) { return d.pass, d.pass.Zone.Name != "" }
