@@ -102,6 +102,7 @@ Three are open, and are in the known issues:
 - A refused account has no session, so it never learns that the zone is withdrawn. A client that was switched off asks too, until it is back.
 - The last needs no zone. Ten relays were blocked and then freed, and 75 s later another ten were blocked. In 150 s none of 12 clients dialled the two that were left, which had been among the first ten.
   In the simulator such a client had no carrier after four hours, in 10 seeds of 10. The likely cause is that advice never ages, while a failed dial's demerit lapses in two minutes.
+  That is mended: from an outage's seventh dial, every third goes to a relay that the fleet has found blocked. The test's three seeds are then served within three minutes. An earlier start would spend scarce dials on relays that really are blocked, and was not tried.
 
 These are the waits from a block of 10 of 12 relays to the end of the next fetch, in seconds. Each row has 7 fresh fleets of 12 real clients on `lossy`, with the same seeds, on three shared cores. The zone was a stub zone of unbound.
 

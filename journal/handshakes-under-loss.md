@@ -107,7 +107,8 @@ Letting the dial repeat itself was weighed and not built: its repeat would take 
 
 ### Six copies where nothing freezes
 
-`TestUsersOutlastTheBlockingOfAHopsGates` then failed again, with 25 failed requests in a run of 65 s. Its events were not kept, but that is what a lost single shot looks like, and three copies still lose one shot in 60.
+`TestUsersOutlastTheBlockingOfAHopsGates` then failed again, with 25 failed requests in a run of 65 s. We took that for a lost single shot, without its events. **That guess was wrong**: the cause was [a new choice of the dialer's](what-arriving-costs.md#the-first-change-cost-a-young-client-half-a-minute).
+Three copies do still lose one shot in 60, so the change that the guess led to has stayed.
 The only reason against more copies was the freeze allowance. So a rescue now sends six if one of its carriers has outlived that allowance and no flow is known to freeze. Elsewhere it keeps to three.
 
 | Real dials, 100 ms, 30% loss each way | Dials | Unanswered after 0.9 s |

@@ -112,3 +112,17 @@ The margins are there for P5. The rest is lost SYNs at a second each, holes in t
 Not trying UDP again before some carrier is trusted took 1.013 to 1.007, and was dropped.
 
 A ranking of relays in the link would halve the floor's waits in a fleet that has been running. It is still not built, and the bench could not show it, since its links are older than all that its fleet knows.
+
+## The first change cost a young client half a minute
+
+`TestUsersOutlastTheBlockingOfAHopsGates` failed after these changes, and then in 7 runs of 12. In a small fleet, the only relays that are vouched for are the client's own. So when those were blocked, it took that for a loss of UDP, and spent its one quick dial over tls on one of them.
+Its next dial came 29 s later. The tests had asked only which kind is dialled when UDP really is blocked.
+
+With no freeze known, the first dial over TCP now goes to an unused relay, which gets past either block. On a lossy link it goes over UDP as before, unless TCP has already been answered.
+
+| | Before | After |
+|---|---|---|
+| Simulated young clients that are not back within 10 s, of 20: `clean`; `lossy` | 20; 3 | At most 2 on each, which is the test's bound |
+| Real runs of `lab hop --block-gates` in which requests failed | 3 of 4 | 0 of 12 |
+
+The worst users of `lab outages --seed 3001 --groups 60` are the same in both.

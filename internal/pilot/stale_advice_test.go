@@ -8,7 +8,6 @@ import (
 
 	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/advice"
-	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/pilot"
 )
 
@@ -21,9 +20,7 @@ func TestRelaysThatWereBlockedEarlierAreTriedWhenTheRestFail(t *testing.T) {
 				blockAllButFive(w, others)
 				w.fetch(1000)
 				w.Run(3 * time.Minute) // time to dial each of the seven once, and then another
-				if resumed := w.count(report.SessionResumed) > 0; !resumed && others == advice.Blocked {
-					testkit.KnownFailure(t, "in an outage a client never dials a relay that the fleet has found blocked, while it knows others", "no carrier in three minutes")
-				} else if !resumed {
+				if w.count(report.SessionResumed) == 0 {
 					t.Error("no carrier in three minutes")
 				}
 				w.fault("clear")

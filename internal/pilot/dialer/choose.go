@@ -52,6 +52,8 @@ const (
 	// One leisurely dial in exploreEvery goes to a relay that the fleet warns of,
 	// so that it learns when one has recovered.
 	exploreEvery = 40
+	// In a long outage it is one dial in doubtEvery. That is odd, so that kinds which take turns each get some.
+	doubtEvery = 3
 )
 
 // Expect returns what a carrier to that relay is likely to do. The client's own
@@ -127,6 +129,19 @@ func (s *Situation) SingledOut(addr netip.AddrPort) bool {
 		}
 	}
 	return false
+}
+
+// doubtsAdvice reports whether w is one of the few dials of a long outage that go where the fleet has warned against.
+// No new advice can come without a carrier, so a block that has been lifted would otherwise be believed for ever.
+func (s *Situation) doubtsAdvice(w *want) bool {
+	h := s.History
+	long := w.Mode == Outage && h.attempts >= dial.Limit
+	return long && !w.lastCall && h.attempts%doubtEvery == 0
+}
+
+// warnedOff reports whether the fleet has found an address blocked.
+func (s *Situation) warnedOff(addr netip.AddrPort, kind carrier.Kind) bool {
+	return s.Directory.Advice(addr, kind).Verdict == advice.Blocked || s.SingledOut(addr)
 }
 
 // worksSomehow reports whether the fleet has seen carriers of some kind last at an address.
@@ -307,6 +322,9 @@ func (s *Situation) best(w *want) (best *fleet.Relay, ready Time) {
 		}
 		if w.blocked && !w.Dial.Evasive && !s.flees(w) {
 			cost = s.wear(&r, kind)
+		}
+		if s.doubtsAdvice(w) && s.warnedOff(r.Addr, kind) {
+			cost = -costBlocked
 		}
 		if w.Dial.Evasive && !wears(way, w.Dial.Disguise) && s.Expect(r.Addr, way.Kind) != advice.Works {
 			cost += costFreezes
