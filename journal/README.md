@@ -25,6 +25,7 @@ An entry is *current* if no later one overturns its decision or finding. Otherwi
 | [Storms, links and people beside the fourth release](phones-beside-the-fourth-release.md) | What the changes for proxies, neighbours and newcomers gained and cost | Current |
 | [Promises that still break](promises-that-still-break.md) | New seeds by cause, a restart's late dial, false alarms on `field`, and chaos with 500 clients | Current |
 | [Loose ends](loose-ends.md) | Why a destination was closed late, backlogs on a new tls carrier, two misread links, and two bounds | Current |
+| [Release 0.5 beside its targets](release-0.5-beside-its-targets.md) | Every target, met or missed, and the last runs beside release 0.4 and other tunnels | Current |
 | [The last checks](the-last-checks.md) | Records of requests, seeds and chaos on the mended code, and what was not traced | Current |
 | [Figures of earlier builds](figures-of-earlier-builds.md) | The manual's former page of figures, with every comparison, seed and hash | Replaced by [the present figures](../docs/figures.md) |
 | [Commits that are gone](commits-that-are-gone.md) | The hashes in older entries that no longer resolve, and the designs whose code went with them | Current |
