@@ -4,8 +4,8 @@ This puts every target that was set for release 0.5 beside what was measured. Th
 
 *Before* is release 0.4, 66f486e9. *Final* is e8ad01b2. It ran in turn with 66f486e9 on 32 cores of an AMD EPYC virtual machine that had nothing else to do, with seeds that nobody had tuned on.
 Every other figure is the newest in the journal, and its row names the build, or the commit that recorded the figure. Those were not repeated on the final build.
-**The release is not quite that build.** A few fixes came afterwards, and these runs were not repeated. A rescue's dial over quic repeats its hello more often on a lossy link (006605a8), and a young client no longer spends its one quick dial on a blocked relay that it was using.
-A long outage also tries relays that the advice calls blocked. Others concern a withdrawn DNS zone and the offset that a reset states.
+**The release is not quite that build.** A few fixes came afterwards, and these runs were not repeated. A rescue's dial over quic repeats its hello more often on a lossy link (006605a8), and a young client no longer spends its one quick dial on a blocked relay that it was using (4c4e54c6).
+A long outage also tries relays that the advice calls blocked (9625934c). Others concern DNS zones, a revoked client's status and the offset that a reset states.
 
 **Most targets are missed.** Phones with no UDP are far quicker than before on lossy links, and over a whole population 0.7% of fetches fail where 3.7% did. But that population's p99 is five to seven times its limit in two runs, and infinite in the third.
 The storm on `hostile` has a slower tail than before, no exit became cheaper, and the largest fault tests still do not pass. No run showed a wrong byte.
@@ -119,11 +119,12 @@ A rule from the first study, on ten sizes of 980 to 1,145 bytes in 10 s, also fl
 |---|---|---|---|---|
 | CI on 32 cores, minutes | 15 | 26 | 16 at 2cb55afb, and 18.5 at e8ad01b2 | **Missed** |
 | Tests of logic in `exit` and `fleet/gossip` move to `testing/synctest` | | Three files use it | The same number | **Missed** |
-| The 17 tests that replay a seed become scripted faults | 17 | None | Not counted. Some still replay a seed | **Missed** |
+| The 17 tests that replay a seed become scripted faults | 17 | None | They still replay their seeds | **Missed** |
 | Code that only old programs need is deleted, with `dial.CountReported` and `--double-resends` | | | Deleted, by 79225aaa and 6b7ad95a among others | Met |
-| Conditions of four terms or more in 1,000 lines of `pilot` | Fewer | 17 | Not measured. d75b62c3 named the longest | Not shown |
+| Conditions of four terms or more in 1,000 lines of `pilot` | Fewer | 17 | [14](plain-code.md), and most are still unnamed | **Missed** |
+| No field is changed in the header of an `if` | None | 640 such headers | [4](plain-code.md) | Nearly met |
 | The README is no longer mostly known issues, in words | | 1,750 | About 1,100 | Met |
-| The manual is shorter, in words of the README and `docs` | | 55,000 | About 77,000, with the new features | **Missed** |
+| The manual is shorter, in words of the README and `docs` | | 55,000 | About 78,000, with the new features | **Missed** |
 
 ## Links
 
