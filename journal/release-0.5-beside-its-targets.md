@@ -126,6 +126,16 @@ A rule from the first study, on ten sizes of 980 to 1,145 bytes in 10 s, also fl
 | The README is no longer mostly known issues, in words | | 1,750 | About 1,100 | Met |
 | The manual is shorter, in words of the README and `docs` | | 55,000 | About 78,000, with the new features | **Missed** |
 
+## The last checks
+
+These ran on 006605a8, before the last fixes. [An independent check](the-promises-of-release-0.5.md) recorded clients' traffic under faults.
+
+- **Field cases.** Of 412 scripted cases from testers, 405 passed. Five no longer fit the product, and one needs the `--lan` that this release asks for. One reads nginx's settings from a page of the manual that has moved, and passes when it is given that page.
+- **Stored files.** Each of the four releases made a network, ran it and revoked an account. The new program then ran on the same folders. It served the other account, refused the revoked one, and added a third.
+- **A fresh clone.** On two cores with no root, the demo compiled and ran for 30 s in 2 min 50 s, and `go test ./...` passed in 5 min 30 s.
+- **A package.** The Debian package of 906823d8 was unpacked outside the checkout. Its demo ran for 150 s as an ordinary user, and all 198 MB in 1,436 streams were right.
+- **The manual.** A model that had seen nothing else set up a network, added a gateway, explained a failover and placed a new carrier. It had to guess one flag, and nine pages were mended. It expected a failover in 0.2 s, and measured 0.34 to 0.70 s.
+
 ## Links
 
 The final build's lab ran both programs as phones, with seeds 97301 to 97303 for 60 s, and up to 21 trials at once. The networks are [those of the last sweep](phones-beside-the-fourth-release.md#links), and five more.
