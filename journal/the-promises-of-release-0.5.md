@@ -85,3 +85,15 @@ These were not traced to the end:
 - Twice a node that was killed soon after upgrades could not bind its port when it restarted. Both fell in the worst overload, and the lab waits only for a node's first process to die.
 
 Some flags were the tester's errors. Its script failed to restart four relays whose newest process it had killed, took a draining session's failover for the current one's, and looked back only 45 s for a crash.
+
+## After the last fixes
+
+Two fixes followed those runs, so four short ones were made on quiet cores. The router was never late, and nothing was flagged. The long outages, the middleboxes and the upgrade were not repeated.
+The last three used a trial build with the fix for a young client whose relays are all blocked. **No run was made on the final commit itself.**
+
+| Run | Build | Seconds | Streams | MB | Faults |
+|---|---|---|---|---|---|
+| Mostly resets and half-closed streams | 5553a84e | 100 | 2,513 | 298 | 45 |
+| A hop | The trial | 130 | 901 | 68 | 19 |
+| Six of eight relays blocked after 27 s | The trial | 130 | 1,325 | 139 | 54 |
+| UDP lost, again and again | The trial | 130 | 1,320 | 147 | 30 |
