@@ -88,8 +88,8 @@ Some flags were the tester's errors. Its script failed to restart four relays wh
 
 ## After the last fixes
 
-Two fixes followed those runs, so four short ones were made on quiet cores. The router was never late, and nothing was flagged. The long outages, the middleboxes and the upgrade were not repeated.
-The last three used a trial build with the fix for a young client whose relays are all blocked. **No run was made on the final commit itself.**
+Four fixes followed those runs, so five short ones were made on quiet cores. The router was never late, and nothing was flagged. The outages of five minutes, the middleboxes and the upgrade were not repeated.
+Three used a trial build with the fix for a young client whose relays are all blocked. **Only the last run had all four fixes.**
 
 | Run | Build | Seconds | Streams | MB | Faults |
 |---|---|---|---|---|---|
@@ -97,3 +97,4 @@ The last three used a trial build with the fix for a young client whose relays a
 | A hop | The trial | 130 | 901 | 68 | 19 |
 | Six of eight relays blocked after 27 s | The trial | 130 | 1,325 | 139 | 54 |
 | UDP lost, again and again | The trial | 130 | 1,320 | 147 | 30 |
+| Seven outages of about 100 s, with blocks and crashes | c8f55a59 | 115 | 699 | 67 | 42 |
