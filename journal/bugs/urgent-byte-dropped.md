@@ -13,3 +13,9 @@ It costs one system call a connection. `TestUrgentBytesStayInTheStream` shows it
 
 Found by an independent tester of the clients, a model (`mptcp-program-is-reset`). Go listens with Multipath TCP by default, and such a connection refuses `SO_OOBINLINE`, so the proxy port and forwards reset it.
 They now listen with plain TCP, as relays do, and the program falls back. No dialler asks for it, and no other listener's sockets reach `tcpsock`. `TestAProgramMayAskForMultipathTCP` shows it.
+
+## A stream could stand for good at an urgent byte
+
+`TestUrgentBytesStayInTheStream` once read `abc` and nothing more. A loop of such exchanges stalled 10 times in 14,752, and never in 12,810 without the urgent flag.
+Our first guess was the exit's trust in short reads, but the stalls stayed without it. Linux answers EAGAIN to a read at the urgent mark while a signal is pending, and Go's scheduler sends signals all the time. Both ends then waited for an event that had already come.
+Both now read again if the socket still has bytes. `TestUrgentBytesStallNoStreamWhileSignalsArrive` shows it.

@@ -1,6 +1,7 @@
 package poll
 
 import (
+	"errors"
 	"io"
 	"net"
 	"net/netip"
@@ -111,6 +112,9 @@ func (s *Set) AdoptTCP(conn *net.TCPConn, notify func()) (*TCP, error) {
 // Read is as an [io.Reader]'s, for a p that is not empty.
 func (c *TCP) Read(p []byte) (int, error) {
 	n, err := c.receive(p, nil)
+	for errors.Is(err, ErrWouldBlock) && c.watch.ready.Load()&unix.EPOLLPRI != 0 && tcpsock.HasBytes(c.fd) {
+		n, err = c.receive(p, nil)
+	}
 	if n == 0 && err == nil {
 		return 0, io.EOF
 	}

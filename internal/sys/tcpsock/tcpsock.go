@@ -118,7 +118,7 @@ func Wrap(tcp *net.TCPConn) (*Conn, error) {
 		tcp.Close()
 		return nil, err
 	}
-	stream, err := NewStream(tcp, raw)
+	stream, err := NewStream(socketOf(tcp, raw), raw)
 	if err != nil {
 		return nil, err
 	}
