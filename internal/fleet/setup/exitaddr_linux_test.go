@@ -1,6 +1,7 @@
 package setup_test
 
 import (
+	"regexp"
 	"strings"
 	"testing"
 
@@ -19,7 +20,8 @@ func TestSitesSeeAServersSecondAddressAndNotTheRelays(t *testing.T) {
 		t.Errorf("the site saw %s", from)
 	}
 	_, said := w.setUp("ada@" + first)
-	if strings.Contains(said, "Warning") || strings.Contains(said, "e3") || !strings.Contains(said, "The exits are at "+besideFirst) {
+	thirdExit := regexp.MustCompile(`\be3\b`) // a random short address can hold those letters too
+	if strings.Contains(said, "Warning") || thirdExit.MatchString(said) || !strings.Contains(said, "The exits are at "+besideFirst) {
 		t.Error("a second run does not find the nodes as they were")
 	}
 }
