@@ -96,7 +96,9 @@ func TestAClientThatReachesNoRelayAsksThroughARealResolver(t *testing.T) {
 	testkit.Check(t, server.Upgrade(ctx, server.Binary))
 	testkit.Eventually(t, "its next process does", answers)
 	for _, c := range clients {
-		must(c.AwaitEvent(ctx, report.CarrierProven, 2))
+		for len(must(c.Events(report.CarrierProven))) < 2 {
+			testkit.Check(t, c.User().Echo(ctx, 50_000)) // an idle client may leave its second carrier unproven
+		}
 		testkit.Check(t, c.User().Fetch(ctx))
 		if asksByDNS(c) {
 			t.Errorf("%s has asked with no outage", c.Name)
