@@ -132,6 +132,7 @@ func openMandate(cmd *cobra.Command, database string, log *slog.Logger) (m *auth
 		return nil, err
 	}
 	db := m.Registrar.DB()
+	db.Log = log
 	if db.Grant != nil {
 		log.Info("running on a delegated key", "expires", db.Grant.Expires)
 	}
@@ -141,10 +142,8 @@ func openMandate(cmd *cobra.Command, database string, log *slog.Logger) (m *auth
 		return nil, errors.New("--database takes a postgres:// URL, or the path of an SQLite file")
 	} else if database != "" {
 		db.Path = database
-		if kept, err := db.Mend(); err != nil {
+		if _, err := db.Mend(); err != nil {
 			return nil, err
-		} else if kept != "" {
-			log.Warn("the database was damaged, and will be filled again from the exits", "kept_as", kept)
 		}
 	}
 	db.KeepOpen()

@@ -45,7 +45,7 @@ func (a *Authority) CatchUp(claims []ledger.Claim) (news News, err error) {
 	var unsettled, chores bool
 	err = a.view(func(tx *logdb.Tx) error {
 		unsettled, news.Forked = tx.Note(logdb.NodesNote) != nil, !tx.Whole()
-		chores = tx.Note(logdb.NamesakesNote) != nil || tx.Note(logdb.OrphansNote) != nil
+		chores = tx.Note(logdb.NamesakesNote) != nil || tx.HasOrphans()
 		return a.loadMirrors(tx)
 	})
 	if err == nil && (unsettled || len(claims) > 0) {

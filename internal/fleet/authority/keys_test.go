@@ -15,10 +15,22 @@ import (
 )
 
 // failingCommits is a logdb.Pool whose every writer breaks a constraint that is checked only at the commit.
-type failingCommits struct{ *sql.DB }
+type failingCommits struct {
+	logdb.Pool // of which no other method is called
+	file       *sql.DB
+}
+
+func (p failingCommits) End(tx *sql.Tx, commit bool) error {
+	if commit {
+		return tx.Commit()
+	}
+	return tx.Rollback()
+}
+
+func (p failingCommits) Close() error { return p.file.Close() }
 
 func (p failingCommits) Begin(ctx context.Context, readOnly bool) (*sql.Tx, string, error) {
-	tx, err := p.BeginTx(ctx, nil)
+	tx, err := p.file.BeginTx(ctx, nil)
 	if err == nil && !readOnly {
 		_, err = tx.ExecContext(ctx, "CREATE TABLE trap (id INTEGER PRIMARY KEY, other REFERENCES trap DEFERRABLE INITIALLY DEFERRED); INSERT INTO trap VALUES (1, 2)")
 	}
@@ -27,7 +39,7 @@ func (p failingCommits) Begin(ctx context.Context, readOnly bool) (*sql.Tx, stri
 
 func TestAKeyThatIsNotLoggedHasNoFile(t *testing.T) {
 	a, path := newNetwork(t, 1), filepath.Join(t.TempDir(), "shop.key")
-	a.db.UsePool(failingCommits{testkit.Must(sql.Open("sqlite", a.db.Path+"?_pragma=foreign_keys(1)"))})
+	a.db.UsePool(failingCommits{file: testkit.Must(sql.Open("sqlite", a.db.Path+"?_pragma=foreign_keys(1)"))})
 	defer a.db.Pool.Close()
 	wantError(t, a.NewServiceKey("shop", time.Now().Add(time.Hour), path), "FOREIGN KEY")
 	if _, err := os.Stat(path); err == nil {

@@ -88,6 +88,6 @@ func (tx *Tx) execAll(query string, args []any, width int) {
 
 func (tx *Tx) storeRows() {
 	tx.execAll("INSERT INTO states VALUES %s ON CONFLICT (tbl, key) DO UPDATE SET versions = excluded.versions", tx.newStates, 3)
-	tx.execAll("INSERT INTO names VALUES %s", tx.newNames, 2)
+	tx.execAll("INSERT INTO names VALUES %s ON CONFLICT DO NOTHING", tx.newNames, 2)
 	tx.newStates, tx.newNames = tx.newStates[:0], tx.newNames[:0]
 }

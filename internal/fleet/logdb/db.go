@@ -1,18 +1,21 @@
 // Package logdb is the operator's copy of the signed log, in SQL: the live entries, an index of
 // their rows by key, and one of accounts by name. It also signs new entries, and keeps the log compact.
 //
-// This file, pool.go and repair.go are particular to SQLite. The queries in the others serve PostgreSQL too.
+// This file, pool.go, queue.go and repair.go are particular to SQLite. The queries in the others serve PostgreSQL too.
 package logdb
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"modernc.org/sqlite"
@@ -30,6 +33,7 @@ const Schema = `
 CREATE TABLE entries (ref INTEGER PRIMARY KEY, id BLOB NOT NULL UNIQUE, stamp BIGINT NOT NULL, size INTEGER NOT NULL, live INTEGER NOT NULL, shelf INTEGER NOT NULL);
 CREATE INDEX sparse ON entries (shelf, live, size) WHERE ` + isSparse + `;
 CREATE TABLE bodies (ref INTEGER PRIMARY KEY, body BLOB NOT NULL);
+` + signersIndex + `;
 CREATE TABLE states (tbl INTEGER, key BIGINT, versions BLOB NOT NULL, PRIMARY KEY (tbl, key)) WITHOUT ROWID;
 CREATE TABLE names (name TEXT, account BIGINT, PRIMARY KEY (name, account)) WITHOUT ROWID;
 CREATE TABLE dropped (serial INTEGER PRIMARY KEY, id BLOB NOT NULL UNIQUE);
@@ -37,8 +41,10 @@ CREATE TABLE notes (name TEXT PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID;`
 
 // A rollback journal leaves the whole log in one file that can be copied, and lets it be read on a full disk.
 // Small pages make a change to a row cheap to write, and an empty log small.
-// Writers wait for each other for as long as the largest batch of accounts can take.
-const options = "_txlock=immediate&_pragma=busy_timeout(600000)&_pragma=page_size(1024)&_pragma=synchronous(EXTRA)&_pragma=cache_size(-262144)"
+const options = "_txlock=immediate&_pragma=busy_timeout(" + lockWait + ")&_pragma=page_size(1024)&_pragma=synchronous(EXTRA)&_pragma=cache_size(-262144)"
+
+// Writers wait for each other for as many milliseconds as the largest batch of accounts can take.
+const lockWait = "600000"
 
 // A DB names a log. Any number of goroutines and processes may use it.
 type DB struct {
@@ -46,6 +52,7 @@ type DB struct {
 	Pool Pool   // set by UsePool; with none, the file is open only during a transaction
 	// Remote says that the Pool's server may fall silent, and that its driver keeps statements prepared.
 	Remote bool
+	Log    *slog.Logger // is told when a Pool rebuilds the database; may be nil
 
 	Authority fleet.PublicKey
 	Signer    fleet.Signer
@@ -83,15 +90,25 @@ func (db *DB) Init() error {
 		return fmt.Errorf("%s: %w %d (this release reads %d)", db.Path, statefile.ErrVersion, found, version)
 	}
 	return db.run(false, func(tx *Tx) error {
-		_, err := tx.sql.Exec(fmt.Sprintf("%s PRAGMA user_version = %d", Schema, version))
-		return tx.fail(err)
+		const hasTables = "SELECT 1 FROM sqlite_schema WHERE name = 'sparse' AND tbl_name = 'entries'" // as after a dump, which leaves the version out
+		if !tx.one([]any{new(int)}, hasTables) {
+			_, err := tx.sql.Exec(Schema)
+			_ = tx.fail(err)
+		}
+		tx.exec(fmt.Sprint("PRAGMA user_version = ", version))
+		return nil
 	})
 }
 
-// showsDamage counts a broken constraint too, since no query can break one in a sound file.
+// showsDamage counts a broken constraint and a missing table too, since no query meets either in a sound database.
 func showsDamage(err error) bool {
-	e, ok := errors.AsType[*sqlite.Error](err)
-	return ok && slices.Contains([]int{sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_CONSTRAINT}, e.Code()&0xff)
+	if e, ok := errors.AsType[*sqlite.Error](err); ok {
+		return slices.Contains([]int{sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_CONSTRAINT}, e.Code()&0xff) ||
+			strings.Contains(e.Error(), "no such table")
+	}
+	const uniqueViolation, undefinedTable = "23505", "42P01"
+	var remote interface{ SQLState() string }
+	return errors.As(err, &remote) && (remote.SQLState() == uniqueViolation || remote.SQLState() == undefinedTable)
 }
 
 // View runs a transaction that reads.
@@ -101,6 +118,7 @@ func (db *DB) View(f func(*Tx) error) error { return db.run(true, f) }
 func (db *DB) Update(f func(*Tx) error) error {
 	return db.run(false, func(tx *Tx) error {
 		tx.loadSummary()
+		tx.foldEarlierNames()
 		if err := f(tx); err != nil {
 			return err
 		}
@@ -109,18 +127,25 @@ func (db *DB) Update(f func(*Tx) error) error {
 	})
 }
 
-func (db *DB) open() (*sql.DB, error) {
+func (db *DB) open(moreOptions string) (*sql.DB, error) {
 	path, err := filepath.Abs(db.Path)
 	if err != nil {
 		return nil, err
 	}
-	return sql.Open("sqlite", "file:"+(&url.URL{Path: filepath.ToSlash(path)}).EscapedPath()+"?mode=rw&"+options)
+	return sql.Open("sqlite", "file:"+(&url.URL{Path: filepath.ToSlash(path)}).EscapedPath()+"?mode=rw&"+options+moreOptions)
 }
 
 // patience is how long a Remote database has for each statement.
 const patience = 10 * time.Second
 
-func (db *DB) run(readOnly bool, f func(*Tx) error) (err error) {
+func (db *DB) run(readOnly bool, f func(*Tx) error) error {
+	if db.witness != nil {
+		return db.watched(readOnly, f)
+	}
+	return db.transact(readOnly, f)
+}
+
+func (db *DB) transact(readOnly bool, f func(*Tx) error) (err error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	tx := &Tx{db: db, ctx: context.Background(), prepared: map[string]*sql.Stmt{}, stored: map[entry.Ref]*stored{}, ahead: map[rowKey][]byte{}}
@@ -128,27 +153,26 @@ func (db *DB) run(readOnly bool, f func(*Tx) error) (err error) {
 		tx.ctx, tx.watchdog = ctx, time.AfterFunc(patience, cancel)
 		defer tx.watchdog.Stop()
 	}
-	var file *sql.DB
-	if db.Pool != nil {
-		err = tx.begin(readOnly)
-	} else if file, err = db.open(); err == nil {
-		defer db.joinQueue()()
-		defer file.Close()
-		tx.sql, err = file.BeginTx(tx.ctx, &sql.TxOptions{ReadOnly: readOnly})
+	var pool transactor = db.Pool
+	if db.Pool == nil {
+		pool = &once{db: db}
 	}
+	tx.sql, tx.life, err = pool.Begin(tx.ctx, readOnly)
 	if err != nil {
 		return tx.fail(err)
 	}
-	defer func() { _ = tx.sql.Rollback() }() // unless it was committed
-	if db.life != "" && db.life != tx.life {
-		return ErrNewLife
-	} else if err := f(tx); tx.err != nil {
-		return tx.err
-	} else if err != nil {
-		return err
-	}
-	if tx.fail(tx.sql.Commit()) == nil && db.Pool != nil {
-		db.witness.note(tx.seen)
-	}
-	return tx.err
+	commit := false
+	defer func() {
+		// What ends a transaction may show that its reads were wrong, and so explains a failure best.
+		if ended := pool.End(tx.sql, commit); commit || errors.Is(ended, statefile.ErrDamaged) {
+			err = tx.fail(ended)
+		}
+	}()
+	err = f(tx)
+	err = cmp.Or(tx.err, err)
+	commit = err == nil
+	return err
 }
+
+// Writable fails while another program keeps a Pool from committing changes.
+func (db *DB) Writable() error { return db.Pool.Writable(db) }

@@ -1,6 +1,7 @@
 package logdb
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -14,48 +15,63 @@ import (
 // If there were no end to that, the key's thief and one seized exit could go on having rows signed for them.
 const lateEntries = 24 * time.Hour
 
-// OrphansNote is set while some live entries may be those of a revoked key.
-const OrphansNote = "orphans"
-
 // admitsKey reports whether to take an entry in, given its key.
 func (tx *Tx) admitsKey(e *entry.Entry) bool {
-	var revocation entry.Cell
-	revoked := false
-	if e.Key != 0 {
-		revocation, revoked = tx.Row(entry.Keys, uint64(e.Key)).Get(entry.Revoked)
+	if e.Key == 0 {
+		return true
 	}
-	if revoked && revocation.Stamp < entry.StampAt(uint64(time.Now().Add(-lateEntries).UnixNano())) {
-		return false
-	}
-	if revoked || e.Table == entry.Keys {
-		tx.SetNote(OrphansNote, []byte{1})
-	}
-	return true
+	revocation, revoked := tx.Row(entry.Keys, uint64(e.Key)).Get(entry.Revoked)
+	return !revoked || revocation.Stamp >= entry.StampAt(uint64(time.Now().Add(-lateEntries).UnixNano()))
 }
+
+// ErrKeyRevoked is the result of signing under a key that the log has as revoked.
+var ErrKeyRevoked = errors.New("the service's key has been revoked")
+
+// CheckKey fails if the database's own key has been revoked.
+func (tx *Tx) CheckKey() error {
+	if g := tx.db.Grant; g != nil && tx.Row(entry.Keys, uint64(g.Number)).Has(entry.Revoked) {
+		return ErrKeyRevoked
+	}
+	return nil
+}
+
+// signer is the entry.KeyMark in a body.
+const signer = "substr(body, 2, 3)"
+
+const signersIndex = "CREATE INDEX IF NOT EXISTS bodies_by_signer ON bodies (" + signer + ")"
+
+// IndexSigners gives the database of an earlier release the index without which each look for orphans reads every entry.
+func IndexSigners(tx *Tx) error {
+	tx.exec(signersIndex)
+	return tx.err
+}
+
+// orphanedKeys returns the revoked keys that have live entries.
+func (tx *Tx) orphanedKeys() (keys []uint16) {
+	for key, row := range maps.Collect(tx.Rows(entry.Keys)) {
+		if row.Has(entry.Revoked) && tx.one([]any{new(int64)}, "SELECT ref FROM bodies WHERE "+signer+" = $1 LIMIT 1", entry.KeyMark(uint16(key))) {
+			keys = append(keys, uint16(key))
+		}
+	}
+	return keys
+}
+
+// HasOrphans reports whether some live entries are those of a revoked key.
+func (tx *Tx) HasOrphans() bool { return len(tx.orphanedKeys()) > 0 }
 
 // AdoptOrphans is Adopt for every revoked key.
 func (tx *Tx) AdoptOrphans() (rows int) {
-	if tx.Note(OrphansNote) == nil {
-		return 0
+	for _, key := range tx.orphanedKeys() {
+		rows += tx.Adopt(key)
 	}
-	for key, row := range maps.Collect(tx.Rows(entry.Keys)) {
-		if row.Has(entry.Revoked) {
-			rows += tx.Adopt(uint16(key))
-		}
-	}
-	tx.SetNote(OrphansNote, nil)
 	return rows
 }
 
 // Adopt signs again all that rests on a delegated key, and returns how many rows that is.
 func (tx *Tx) Adopt(key uint16) (rows int) {
-	if g := tx.db.Grant; g != nil && g.Number == key {
-		return 0
-	}
 	var ref, shelf int64
 	byShelf := map[int64][]entry.Ref{}
-	mark := entry.KeyMark(key)
-	for range tx.each([]any{&ref, &shelf}, "SELECT ref, shelf FROM entries JOIN bodies USING (ref) WHERE substr(body, 2, $1) = $2", len(mark), mark) {
+	for range tx.each([]any{&ref, &shelf}, "SELECT ref, shelf FROM entries JOIN bodies USING (ref) WHERE "+signer+" = $1", entry.KeyMark(key)) {
 		byShelf[shelf] = append(byShelf[shelf], entry.Ref(ref))
 	}
 	for shelf, refs := range byShelf {

@@ -2,26 +2,43 @@ package logdb
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
+
+	"larchway.example/larchway/internal/base/statefile"
+	"larchway.example/larchway/internal/fleet/entry"
 )
 
-// A database can go back in time in many ways that its server does not report: a dump is loaded into its tables, or
-// a backup is copied over its file. So each transaction looks for the last entry that an earlier one has seen or committed.
+// A database can go back in time in many ways that its server does not report: a dump is loaded into its tables, or a backup is copied
+// over its file. Its tables need not go back together. So each transaction looks for what earlier ones have seen or committed, and
+// whether the tables end at one point. If not, or after any other sign of damage, none runs until the whole database has been checked.
 
-// A witness remembers that entry.
+// A witness remembers those things.
 type witness struct {
-	mu   sync.Mutex
-	seen sighting
+	mu     sync.Mutex
+	seen   sighting
+	tables string // as TablesMark has them, when they were last found sound
+
+	mending sync.Mutex
+	doubts  atomic.Bool // a check is due
 }
 
-// A sighting is of the last entry that a database had taken in.
+// A sighting is of the last entry that a database had taken in, and of the last row and name that this process stored.
 type sighting struct {
-	losses int // how often the database had gone back by then
+	checks int // how often the database had been checked by then
 	ref    int64
 	id     []byte // nil if there was no entry
+
+	row    rowKey
+	rowRef entry.Ref // the row is in that entry or a later one; zero if there is no row
+	name   string    // empty if there is none
 }
+
+// TablesMark, in the life that a Pool gives, comes before what changes whenever a table has been made anew or emptied.
+const TablesMark = "@"
 
 // Life changes whenever the database may have lost something that it had committed. It is empty if there is no Pool.
 func (tx *Tx) Life() string { return tx.life }
@@ -32,27 +49,119 @@ func PoolLife(life string) string {
 	return shared
 }
 
-// begin starts a transaction in the Pool, and finds its life.
-func (tx *Tx) begin(readOnly bool) (err error) {
-	before := tx.db.witness.last() // first, or it could be later than what the transaction sees
-	tx.sql, tx.life, err = tx.db.Pool.Begin(tx.ctx, readOnly)
+func tablesIn(life string) string {
+	_, tables, _ := strings.Cut(PoolLife(life), TablesMark)
+	return tables
+}
+
+// watched runs a transaction in the Pool, after any check that is due.
+func (db *DB) watched(readOnly bool, f func(*Tx) error) error {
+	const tries = 3
+	for try := 1; ; try++ {
+		if err := db.settleDoubts(); err != nil {
+			return err
+		}
+		began := false
+		before := db.witness.last() // first, or it could be later than what the transaction sees
+		var seen sighting
+		err := db.transact(readOnly, func(tx *Tx) error {
+			if err := tx.recognise(before); err != nil {
+				return err
+			} else if db.life != "" && db.life != tx.life {
+				return ErrNewLife
+			}
+			began = true
+			err := f(tx)
+			seen = tx.seen
+			return err
+		})
+		if err == nil {
+			db.witness.note(seen)
+		}
+		if !errors.Is(err, statefile.ErrDamaged) {
+			return err
+		}
+		db.witness.doubt(before)
+		if began || try == tries {
+			return err
+		}
+	}
+}
+
+var errChanged = fmt.Errorf("%w, or a backup is being loaded into it", statefile.ErrDamaged)
+
+// recognise finds the transaction's life, and fails unless the database still has what was seen before.
+func (tx *Tx) recognise(before sighting) error {
+	tx.seen = before
+	if tablesIn(tx.life) != tx.db.witness.soundTables() || !tx.look() {
+		return tx.fail(errChanged)
+	}
+	tx.db.witness.note(tx.seen)
+	tx.life = fmt.Sprint(tx.life, "#", before.checks)
+	return nil
+}
+
+const ends = `SELECT EXISTS (SELECT 1 FROM entries WHERE id = $1) OR EXISTS (SELECT 1 FROM dropped WHERE id = $1),
+	(SELECT versions FROM states WHERE tbl = $2 AND key = $3), EXISTS (SELECT 1 FROM names WHERE name = $4),
+	(SELECT coalesce(max(ref), 0) FROM entries), (SELECT id FROM entries ORDER BY ref DESC LIMIT 1), (SELECT coalesce(max(ref), 0) FROM bodies),
+	(SELECT coalesce(max(serial), 0) FROM dropped), (SELECT max(tbl) FROM states) IS NOT NULL, (SELECT value FROM notes WHERE name = '` + summaryNote + `')`
+
+// look brings the transaction's sighting up to date. It reports whether the database has all of the old one, and its tables end together.
+func (tx *Tx) look() bool {
+	before := tx.seen
+	var hasEntry, hasName, hasRows bool
+	var versions, note []byte
+	var lastBody, lastDropped int64
+	tx.one([]any{&hasEntry, &versions, &hasName, &tx.seen.ref, &tx.seen.id, &lastBody, &lastDropped, &hasRows, &note},
+		ends, before.id, int64(before.row.table), int64(before.row.key), before.name)
+	tx.takeSummary(note)
+	var rowRef entry.Ref
+	for _, v := range entry.AppendVersions(nil, versions) {
+		rowRef = max(rowRef, v.Ref)
+	}
+	kept := (hasEntry || before.id == nil) && (hasName || before.name == "") && rowRef >= before.rowRef
+	last := int64(tx.summary.LastRef)
+	endTogether := tx.seen.ref == last && lastBody == last && lastDropped == tx.summary.Dropped && hasRows == (last > 0)
+	return kept && endTogether
+}
+
+// settleDoubts has the Pool check and mend the database, if that is due. A new life then begins.
+func (db *DB) settleDoubts() error {
+	w := db.witness
+	if !w.doubts.Load() {
+		return nil
+	}
+	w.mending.Lock()
+	defer w.mending.Unlock()
+	if !w.doubts.Load() {
+		return nil
+	}
+	unwatched := *db
+	unwatched.witness = nil
+	life, err := db.Pool.Mend(&unwatched)
 	if err != nil {
 		return err
 	}
-	const query = `SELECT EXISTS (SELECT 1 FROM entries WHERE id = $1) OR EXISTS (SELECT 1 FROM dropped WHERE id = $1),
-		(SELECT coalesce(max(ref), 0) FROM entries), (SELECT id FROM entries ORDER BY ref DESC LIMIT 1)`
-	tx.seen.losses = before.losses
-	var kept bool
-	if err := tx.sql.QueryRowContext(tx.ctx, query, before.id).Scan(&kept, &tx.seen.ref, &tx.seen.id); err != nil {
-		_ = tx.sql.Rollback()
-		return err
-	}
-	if !kept && before.id != nil {
-		tx.seen.losses++
-	}
-	tx.db.witness.note(tx.seen)
-	tx.life = fmt.Sprint(tx.life, "#", tx.seen.losses)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.seen, w.tables = sighting{checks: w.seen.checks + 1}, tablesIn(life)
+	w.doubts.Store(false)
 	return nil
+}
+
+// doubt makes a check due, unless there has been one since a sighting.
+func (w *witness) doubt(since sighting) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.seen.checks == since.checks {
+		w.doubts.Store(true)
+	}
+}
+
+func (w *witness) soundTables() string {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.tables
 }
 
 func (w *witness) last() sighting {
@@ -65,7 +174,7 @@ func (w *witness) last() sighting {
 func (w *witness) note(s sighting) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if cmp.Or(cmp.Compare(s.losses, w.seen.losses), cmp.Compare(s.ref, w.seen.ref)) > 0 {
+	if cmp.Or(cmp.Compare(s.checks, w.seen.checks), cmp.Compare(s.ref, w.seen.ref)) > 0 {
 		w.seen = s
 	}
 }

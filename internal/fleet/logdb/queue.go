@@ -1,7 +1,10 @@
 package logdb
 
 import (
+	"context"
+	"database/sql"
 	"os"
+	"time"
 
 	"github.com/gofrs/flock"
 )
@@ -19,9 +22,59 @@ func (db *DB) joinQueue() (leave func()) {
 	return func() { _ = lock.Unlock() }
 }
 
-// awaitQueue returns once no other process wants the log.
-func (db *DB) awaitQueue() {
+// holdQueue waits until no other process wants the log, and keeps it so until leave is called.
+func (db *DB) holdQueue() (leave func()) {
 	lock := flock.New(db.queuePath())
 	_ = lock.Lock()
-	_ = lock.Unlock()
+	return func() { _ = lock.Unlock() }
+}
+
+// vouch tells a Pool that the log's last change was a transaction, by giving the queue's file the same time.
+func (db *DB) vouch() {
+	if log, err := os.Stat(db.Path); err == nil {
+		_ = os.Chtimes(db.queuePath(), time.Time{}, log.ModTime()) // or else the Pool checks the whole log
+	}
+}
+
+func (db *DB) isVouchedFor(log os.FileInfo) bool {
+	queue, err := os.Stat(db.queuePath())
+	return err == nil && queue.ModTime().Equal(log.ModTime())
+}
+
+// once opens the file for one transaction.
+type once struct {
+	db      *DB
+	file    *sql.DB
+	leave   func()
+	writing bool
+}
+
+func (o *once) Begin(ctx context.Context, readOnly bool) (_ *sql.Tx, life string, err error) {
+	o.file, err = o.db.open("")
+	if err != nil {
+		return nil, "", err
+	}
+	o.leave, o.writing = o.db.joinQueue(), !readOnly
+	tx, err := o.file.BeginTx(ctx, &sql.TxOptions{ReadOnly: readOnly})
+	if err != nil {
+		o.close()
+	}
+	return tx, "", err
+}
+
+func (o *once) End(tx *sql.Tx, commit bool) error {
+	defer o.close()
+	if !commit {
+		return tx.Rollback()
+	}
+	err := tx.Commit()
+	if err == nil && o.writing {
+		o.db.vouch()
+	}
+	return err
+}
+
+func (o *once) close() {
+	_ = o.file.Close() // its transaction has ended
+	o.leave()
 }

@@ -17,13 +17,17 @@ import (
 
 // Mend is Init, but checks the whole file and rebuilds it if it is damaged. It then returns where the damaged file is kept.
 func (db *DB) Mend() (kept string, err error) {
-	if err = db.Init(); err == nil {
-		err = db.Check()
-	}
-	if errors.Is(err, statefile.ErrDamaged) {
+	if err = db.initAndCheck(); errors.Is(err, statefile.ErrDamaged) {
 		return db.Rebuild()
 	}
 	return "", err
+}
+
+func (db *DB) initAndCheck() error {
+	if err := db.Init(); err != nil {
+		return err
+	}
+	return db.Check()
 }
 
 // Check reads the whole file. Its error matches statefile.ErrDamaged if the parts disagree.
@@ -31,7 +35,7 @@ func (db *DB) Check() error {
 	return db.View(func(tx *Tx) error {
 		var verdict string
 		tx.one([]any{&verdict}, "PRAGMA integrity_check(1)")
-		if verdict != "ok" || !tx.consistent() {
+		if verdict != "ok" || !tx.look() || !tx.consistent() {
 			return tx.fail(statefile.ErrDamaged)
 		}
 		return nil
@@ -65,7 +69,7 @@ func (tx *Tx) consistent() bool {
 		delete(live, entry.Ref(ref))
 	}
 	tx.one([]any{&names, &entries, &bodies, &dropped},
-		"SELECT (SELECT count(*) FROM names), (SELECT count(*) FROM entries), (SELECT count(*) FROM bodies), (SELECT coalesce(max(serial), 0) FROM dropped)")
+		"SELECT (SELECT count(*) FROM names WHERE substr(name, 1, 1) <> '"+foldedMark+"'), (SELECT count(*) FROM entries), (SELECT count(*) FROM bodies), (SELECT coalesce(max(serial), 0) FROM dropped)")
 	return len(live) == 0 && digests == *want && names == named && entries == bodies && dropped == tx.summary.Dropped
 }
 
@@ -92,6 +96,7 @@ func (db *DB) Rebuild() (kept string, err error) {
 	if err := os.Rename(db.Path, kept); err != nil {
 		return "", err
 	}
+	db.noteRebuilt("kept_as", kept)
 	return kept, errors.Join(os.Rename(fresh.Path, db.Path), statefile.SyncDir(filepath.Dir(db.Path)))
 }
 
@@ -125,6 +130,10 @@ func (db *DB) salvage() (entries []*entry.Entry) {
 			}
 		}
 	}
+	return newestFirst(entries)
+}
+
+func newestFirst(entries []*entry.Entry) []*entry.Entry {
 	slices.SortFunc(entries, func(a, b *entry.Entry) int { return b.Compare(a.Header) })
 	return entries
 }

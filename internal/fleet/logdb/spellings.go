@@ -1,46 +1,87 @@
 package logdb
 
 import (
+	"encoding/binary"
 	"strings"
+	"unicode"
 
+	"larchway.example/larchway/internal/base/statefile"
 	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/entry"
 )
 
-// IndexCapitals makes NamedAlike quick, which otherwise reads every name. Only names that have a capital letter take room.
-func IndexCapitals(tx *Tx) error {
-	tx.exec("CREATE INDEX IF NOT EXISTS names_with_capitals ON names (lower(name)) WHERE name <> lower(name)")
-	return tx.err
+// A name that has capitals is indexed a second time in small letters, after foldedMark. No database
+// is asked to change a letter's case, since SQLite knows only A to Z, and PostgreSQL goes by its locale.
+
+// foldedMark begins no name.
+const foldedMark = " "
+
+// foldedNote has the place of the last entry whose names have been indexed so. Release 0.5 neither does that nor moves the note.
+const foldedNote = "folded"
+
+// FoldCase gives one spelling to names that differ only in capitals.
+func FoldCase(name string) string {
+	return strings.Map(func(r rune) rune {
+		if r == 'ı' { // a letter of its own, though its capital is I
+			return r
+		}
+		return unicode.ToLower(unicode.ToUpper(r))
+	}, name)
 }
 
-const namedAlike = `SELECT name, account FROM names WHERE name = lower($1)
-UNION ALL SELECT name, account FROM names WHERE lower(name) = lower($1) AND name <> lower(name)`
-
-// NamedAlike is Named, but ignores the case of the letters A to Z.
+// NamedAlike is Named, but ignores capitals.
 func (tx *Tx) NamedAlike(name string) (ids []fleet.AccountID) {
-	var spelling string
 	var id int64
-	folded := foldCase(name)
-	for range tx.each([]any{&spelling, &id}, namedAlike, name) {
-		if foldCase(spelling) == folded { // PostgreSQL lowers other letters too, depending on its locale
-			ids = append(ids, fleet.AccountID(id))
-		}
+	folded := FoldCase(name)
+	for range tx.each([]any{&id}, "SELECT account FROM names WHERE name IN ($1, $2)", folded, foldedMark+folded) {
+		ids = append(ids, fleet.AccountID(id))
 	}
 	if tx.gathering == nil {
 		return ids
 	}
 	for spelling, gathered := range tx.gathering.names {
-		if foldCase(spelling) == folded {
+		if FoldCase(spelling) == folded {
 			ids = append(ids, gathered...)
 		}
 	}
 	return ids
 }
 
-func foldCase(name string) string {
-	return strings.Map(func(r rune) rune {
-		if 'A' <= r && r <= 'Z' {
-			return r - 'A' + 'a'
+// indexFolded has storeRows store a name's second spelling, if it needs one.
+func (tx *Tx) indexFolded(name string, account uint64) {
+	if folded := FoldCase(name); folded != name {
+		tx.newNames = append(tx.newNames, foldedMark+folded, int64(account))
+	}
+}
+
+// foldEarlierNames indexes the names in entries that an earlier release has stored.
+func (tx *Tx) foldEarlierNames() {
+	const entriesAtOnce = 64
+	folded, _ := binary.Uvarint(tx.Note(foldedNote))
+	if folded == 0 && !tx.db.Remote { // PostgreSQL may refuse
+		_ = IndexSigners(tx) // the transaction keeps the error
+	}
+	for ref, last := int64(folded), int64(tx.summary.LastRef); ref < last && tx.err == nil; {
+		var signed []byte
+		from := ref
+		ref = last // unless there is an entry
+		for range tx.each([]any{&ref, &signed}, "SELECT ref, body FROM bodies WHERE ref > $1 ORDER BY ref LIMIT $2", from, entriesAtOnce) {
+			tx.foldNamesIn(signed)
 		}
-		return r
-	}, name)
+		tx.storeRows()
+		tx.changed = true
+	}
+}
+
+func (tx *Tx) foldNamesIn(signed []byte) {
+	e, err := entry.Parse(signed)
+	if err != nil {
+		_ = tx.fail(statefile.ErrDamaged)
+		return
+	}
+	for _, r := range e.Rows {
+		if sealed, _ := r.Cells.Get(entry.Name); e.Table == entry.Accounts && len(sealed.Value) > 0 {
+			tx.indexFolded(tx.db.NameOf(fleet.AccountID(r.Key), sealed.Value), r.Key)
+		}
+	}
 }

@@ -27,9 +27,10 @@ type Tx struct {
 	seen      sighting
 	gathering *gathering // nil outside Gather
 
-	summary summary
-	changed bool                  // the summary has
-	stored  map[entry.Ref]*stored // the entries that the one being added has touched
+	summary    summary
+	hasSummary bool                  // it has been read
+	changed    bool                  // the summary has
+	stored     map[entry.Ref]*stored // the entries that the one being added has touched
 
 	ahead               map[rowKey][]byte // encoded versions, of a Remote database
 	newStates, newNames []any             // for storeRows
@@ -48,7 +49,7 @@ func (tx *Tx) fail(err error) error {
 		err = fmt.Errorf("%w (%w)", statefile.ErrDamaged, err)
 	}
 	tx.err = fmt.Errorf("%s: %w", tx.db.Path, err)
-	if errors.Is(err, statefile.ErrDamaged) {
+	if errors.Is(err, statefile.ErrDamaged) && tx.db.Pool == nil {
 		tx.err = fmt.Errorf(`%w; "larchway fleet sync" mends it`, tx.err)
 	}
 	return tx.err
@@ -92,6 +93,9 @@ func (tx *Tx) each(dest []any, query string, args ...any) func(func() bool) {
 		}
 		defer rows.Close()
 		for rows.Next() && tx.fail(rows.Scan(dest...)) == nil && yield() {
+			if tx.db.Remote {
+				tx.watchdog.Reset(patience)
+			}
 		}
 		_ = tx.fail(rows.Err())
 	}

@@ -35,10 +35,14 @@ type summary struct {
 const summaryNote = "summary"
 
 func (tx *Tx) loadSummary() {
-	if tx.changed {
-		return
+	if !tx.hasSummary {
+		tx.takeSummary(tx.Note(summaryNote))
 	}
-	if note := tx.Note(summaryNote); note != nil {
+}
+
+func (tx *Tx) takeSummary(note []byte) {
+	tx.hasSummary = true
+	if note != nil {
 		if _, err := binary.Decode(note, binary.BigEndian, &tx.summary); err != nil {
 			_ = tx.fail(statefile.ErrDamaged)
 		}
@@ -48,7 +52,8 @@ func (tx *Tx) loadSummary() {
 func (tx *Tx) saveSummary() {
 	if tx.changed {
 		note, _ := binary.Append(nil, binary.BigEndian, &tx.summary) // its size is fixed
-		tx.SetNote(summaryNote, note)
+		tx.exec("INSERT INTO notes VALUES ($1, $2), ($3, $4) ON CONFLICT (name) DO UPDATE SET value = excluded.value",
+			summaryNote, note, foldedNote, binary.AppendUvarint(nil, uint64(tx.summary.LastRef)))
 	}
 }
 
@@ -155,8 +160,11 @@ func (tx *Tx) admit(h entry.Header, table entry.Table, r entry.Row, old entry.Ve
 		return 0
 	}
 	tx.setVersions(table, r.Key, versions)
-	if name, _ := r.Cells.Get(entry.Name); table == entry.Accounts && len(named.Value) == 0 && len(name.Value) > 0 {
-		tx.newNames = append(tx.newNames, tx.db.NameOf(fleet.AccountID(r.Key), name.Value), int64(r.Key))
+	tx.seen.row, tx.seen.rowRef = rowKey{table, r.Key}, tx.summary.LastRef+1
+	if sealed, _ := r.Cells.Get(entry.Name); table == entry.Accounts && len(named.Value) == 0 && len(sealed.Value) > 0 {
+		name := tx.db.NameOf(fleet.AccountID(r.Key), sealed.Value)
+		tx.newNames, tx.seen.name = append(tx.newNames, name, int64(r.Key)), name
+		tx.indexFolded(name, r.Key)
 	}
 	return r.Size()
 }
@@ -260,6 +268,7 @@ func (tx *Tx) sign(table entry.Table, batch []pending) {
 	if !table.Permits(tx.db.Grant) {
 		_ = tx.fail(fmt.Errorf("a delegated key may not sign table %d", table))
 	}
+	_ = tx.fail(tx.CheckKey())
 	h := entry.Header{Stamp: max(uint64(time.Now().UnixNano()), tx.summary.Head.Stamp+1)}
 	rows, live := make([]entry.Row, len(batch)), 0
 	var replaced entry.Versions

@@ -1,7 +1,6 @@
 package service
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -48,11 +47,11 @@ func (s *Service) round(ctx context.Context, st *state, round int) error {
 	var life string
 	var untidy bool
 	read := func(tx *logdb.Tx) error {
-		life, untidy = tx.Life(), !tx.Whole() || tx.Note(logdb.OrphansNote) != nil
+		life, untidy = tx.Life(), !tx.Whole() || tx.HasOrphans()
 		if st.fault != nil && s.registrar.HasCells { // the database may be a new one
 			tx.SetNote(cellsNote, []byte{1})
 		}
-		return cmp.Or(s.claim(tx), s.readTables(tx, st))
+		return cmp.Or(tx.Claim(), tx.CheckKey(), s.readTables(tx, st))
 	}
 	run := s.db.View
 	if st.fault != nil {
@@ -67,8 +66,8 @@ func (s *Service) round(ctx context.Context, st *state, round int) error {
 			return err
 		}
 		st.life = life
-		if err := s.db.Update(logdb.IndexCapitals); err != nil {
-			s.log.Warn("names are slow to find, since their index could not be made", "cause", err)
+		if err := s.db.Update(logdb.IndexSigners); err != nil {
+			s.log.Warn("revoked keys' entries are slow to find, since their index could not be made", "cause", err)
 		}
 		return s.round(ctx, st, round) // since the tables were read before the last exit had finished
 	}
@@ -96,18 +95,6 @@ func probe(tx *logdb.Tx) error {
 	filler := make([]byte, 64<<10)
 	_, _ = rand.Read(filler)
 	tx.SetNote("probe", filler)
-	return nil
-}
-
-const networkNote = "network"
-
-// claim keeps two networks from sharing a database.
-func (s *Service) claim(tx *logdb.Tx) error {
-	if owner := tx.Note(networkNote); owner == nil {
-		tx.SetNote(networkNote, s.db.Authority[:])
-	} else if !bytes.Equal(owner, s.db.Authority[:]) {
-		return fmt.Errorf("%s holds another network's accounts", s.db.Path)
-	}
 	return nil
 }
 

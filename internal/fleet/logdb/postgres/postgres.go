@@ -5,6 +5,7 @@ import (
 	"context"
 	"database/sql"
 	"database/sql/driver"
+	"errors"
 	"fmt"
 	"net"
 	"regexp"
@@ -31,10 +32,6 @@ const (
 	// ownSchema is made only in a database where another program has a table with one of our names.
 	ownSchema = "larchway"
 
-	// A server that was restarted or replaced has a new start time, and tables that were restored from a dump have new ids.
-	// A crash of one backend changes neither, and loses nothing. The result is null if there are no tables, or only another program's.
-	life = `SELECT (SELECT pg_postmaster_start_time() || ' ' || attrelid FROM pg_attribute WHERE attrelid = to_regclass('notes') AND attnum > 0
-		GROUP BY attrelid HAVING array_agg(attname::text ORDER BY attnum) = '{name,value}')`
 	// settings begins every transaction. A pooler such as PgBouncer refuses or drops those that a connection would start with.
 	// Without enable_seqscan, a plan that was made for an empty table would be kept as that fills.
 	settings = `SELECT set_config('idle_in_transaction_session_timeout', '` + idleLimit + `', true),
@@ -44,6 +41,18 @@ const (
 	lock = settings + `, pg_advisory_xact_lock($1),
 		CASE current_setting('synchronous_commit') WHEN 'off' THEN set_config('synchronous_commit', 'local', true) END`
 )
+
+// life has the server's start time and the database, and then the schema and the files of those of its tables that have their keys.
+// A table that was made anew or truncated has a new file. A crash of one backend changes none of this, and loses nothing.
+// There is no row if there are no tables, or only another program's.
+var life = `SELECT pg_postmaster_start_time() || ' ' || md5(current_database()) || '` + logdb.TablesMark + `' || relnamespace::regnamespace || ARRAY(
+		SELECT t.relfilenode FROM pg_class t JOIN pg_index ON indrelid = t.oid AND indisprimary
+		WHERE t.relnamespace = notes.relnamespace AND t.relname IN ('` + strings.Join(logdb.Tables, "', '") + `') ORDER BY 1)::text
+	FROM pg_class notes WHERE oid = to_regclass('notes')
+		AND ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = notes.oid AND attnum > 0 ORDER BY attnum) = '{name,value}'`
+
+// noTables is the life of a database that has none.
+const noTables = logdb.TablesMark + "none"
 
 // Is reports whether text is meant as a PostgreSQL URL.
 func Is(text string) bool {
@@ -111,7 +120,7 @@ var createdName = regexp.MustCompile(`CREATE \w+ (\w+)`)
 
 // makeTables puts them in ownSchema if a name is taken.
 func makeTables(ctx context.Context, tx *sql.Tx) error {
-	for _, created := range createdName.FindAllStringSubmatch(logdb.Schema, -1) {
+	for _, created := range createdName.FindAllStringSubmatch(schema, -1) {
 		var taken bool
 		if err := tx.QueryRowContext(ctx, "SELECT to_regclass($1) IS NOT NULL", created[1]).Scan(&taken); err != nil {
 			return err
@@ -123,8 +132,46 @@ func makeTables(ctx context.Context, tx *sql.Tx) error {
 		}
 		break
 	}
-	_, err := tx.ExecContext(ctx, strings.NewReplacer("BLOB", "BYTEA", "INTEGER", "BIGINT", " WITHOUT ROWID", "").Replace(logdb.Schema))
+	_, err := tx.ExecContext(ctx, schema)
 	return err
+}
+
+var schema = strings.NewReplacer("BLOB", "BYTEA", "INTEGER", "BIGINT", " WITHOUT ROWID", "", " IF NOT EXISTS", "").Replace(logdb.Schema)
+
+var tablesOfLife = regexp.MustCompile(`^.*` + logdb.TablesMark + `(.*)\{(.*)\}$`)
+
+func shapeIn(life string) logdb.Shape {
+	found := tablesOfLife.FindStringSubmatch(life)
+	if found == nil {
+		return logdb.Shape{Absent: true}
+	}
+	namespace, files, tables := found[1], strings.Split(found[2], ","), strings.Join(logdb.Tables, ", ")
+	if len(files) == len(logdb.Tables) {
+		return logdb.Shape{Whole: true, Hold: "LOCK TABLE bodies", Clear: "TRUNCATE " + tables}
+	}
+	return logdb.Shape{ // only in that schema, since another may have another program's tables
+		Hold:  "SET LOCAL search_path = " + namespace + "; CREATE TABLE IF NOT EXISTS bodies (body BYTEA); LOCK TABLE bodies",
+		Clear: "DROP TABLE IF EXISTS " + tables + ";" + schema,
+	}
+}
+
+func (p *pool) Mend(db *logdb.DB) (string, error) { return db.MendTables(shapeIn) }
+
+func (p *pool) Writable(db *logdb.DB) error { return db.Update(logdb.TouchTables) }
+
+func (p *pool) End(tx *sql.Tx, commit bool) error {
+	if commit {
+		return tx.Commit()
+	}
+	return tx.Rollback()
+}
+
+func lifeOf(ctx context.Context, tx *sql.Tx) (found string, _ error) {
+	err := tx.QueryRowContext(ctx, life).Scan(&found)
+	if errors.Is(err, sql.ErrNoRows) {
+		return noTables, nil
+	}
+	return found, err
 }
 
 func (p *pool) Begin(ctx context.Context, readOnly bool) (_ *sql.Tx, _ string, err error) {
@@ -141,22 +188,22 @@ func (p *pool) Begin(ctx context.Context, readOnly bool) (_ *sql.Tx, _ string, e
 	} else {
 		_, err = tx.ExecContext(ctx, lock, int64(writersLock))
 	}
-	var found sql.NullString
+	var found string
 	if err == nil {
-		err = tx.QueryRowContext(ctx, life).Scan(&found)
+		found, err = lifeOf(ctx, tx)
 	}
-	if err == nil && !found.Valid && !readOnly {
+	if err == nil && found == noTables && !readOnly {
 		if err = makeTables(ctx, tx); err == nil {
-			err = tx.QueryRowContext(ctx, life).Scan(&found)
+			found, err = lifeOf(ctx, tx)
 		}
 	}
 	if err != nil {
 		_ = tx.Rollback()
 		return nil, "", err
 	}
-	if p.life.Swap(found.String) != found.String { // the other connections may lead to another server, so this closes them
+	if p.life.Swap(found) != found { // the other connections may lead to another server, so this closes them
 		p.SetMaxIdleConns(0)
 		p.SetMaxIdleConns(connections)
 	}
-	return tx, found.String, nil
+	return tx, found, nil
 }

@@ -1,0 +1,103 @@
+package logdb
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"time"
+
+	"larchway.example/larchway/internal/base/statefile"
+	"larchway.example/larchway/internal/fleet/entry"
+)
+
+// Tables are those that Schema makes.
+var Tables = []string{"entries", "bodies", "states", "names", "dropped", "notes"}
+
+// A Shape is what a Pool knows of the tables of a Remote database in one life.
+type Shape struct {
+	Absent, Whole bool
+	// Hold makes the table of bodies if it is missing, and waits for whoever is loading it. Clear leaves all tables whole and empty.
+	Hold, Clear string
+}
+
+// MendTables is the Mend of a Pool whose database others share. That is rebuilt in place, from the entries that it has.
+func (db *DB) MendTables(shapeIn func(life string) Shape) (life string, err error) {
+	check := func(tx *Tx) error {
+		if life = tx.life; shapeIn(life).Whole && tx.look() && tx.consistent() {
+			return nil
+		}
+		return errChanged
+	}
+	if err := db.View(check); !errors.Is(err, statefile.ErrDamaged) {
+		return life, err
+	}
+	if !shapeIn(life).Absent {
+		time.Sleep(copyPause) // a dump may be under way
+	}
+	rebuilt := false
+	err = db.transact(false, func(tx *Tx) error {
+		if check(tx) == nil { // it has ended, or another process has mended the tables
+			return nil
+		}
+		rebuilt = true
+		return tx.refill(shapeIn(tx.life))
+	})
+	if err != nil || !rebuilt {
+		return life, err
+	}
+	db.noteRebuilt("database", db.Path)
+	err = db.View(check)
+	return life, err
+}
+
+func (tx *Tx) refill(shape Shape) error {
+	if err := tx.checkNetwork(); err != nil {
+		return err
+	}
+	tx.exec(shape.Hold)
+	var entries []*entry.Entry
+	var signed []byte
+	for range tx.each([]any{&signed}, "SELECT body FROM bodies") {
+		if e, err := entry.Verify(tx.db.Authority, signed); err == nil {
+			entries = append(entries, e)
+		}
+	}
+	tx.exec(shape.Clear)
+	tx.summary = summary{}
+	for _, e := range newestFirst(entries) {
+		tx.Add(e)
+	}
+	tx.saveSummary()
+	return nil
+}
+
+func (db *DB) noteRebuilt(details ...any) {
+	if db.Log != nil {
+		db.Log.Warn("the database was damaged, and will be filled again from the exits", details...)
+	}
+}
+
+const networkNote = "network"
+
+// Claim keeps two networks from sharing a database.
+func (tx *Tx) Claim() error {
+	if tx.Note(networkNote) == nil {
+		tx.SetNote(networkNote, tx.db.Authority[:])
+	}
+	return tx.checkNetwork()
+}
+
+func (tx *Tx) checkNetwork() error {
+	if owner := tx.Note(networkNote); owner != nil && !bytes.Equal(owner, tx.db.Authority[:]) {
+		return fmt.Errorf("%s holds another network's accounts", tx.db.Path)
+	}
+	return nil
+}
+
+// TouchTables needs the rights and the locks that a change does, and changes nothing.
+func TouchTables(tx *Tx) error {
+	for _, table := range Tables {
+		tx.exec("DELETE FROM " + table + " WHERE false")
+	}
+	return nil
+}
