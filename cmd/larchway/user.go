@@ -181,7 +181,7 @@ The names can then be given to new accounts.`,
 		if len(spared) == 0 {
 			return nil
 		}
-		return fmt.Errorf("two copies of this folder gave out these names, and %d older account(s) still work, such as %q. "+
+		return fmt.Errorf("two copies of this folder gave out these names, and %d older account(s) still have them, such as %q. "+
 			"They may be other people's; to end them as well, add --namesakes", len(spared), spared[0].Name)
 	}
 	return publishingAfter(hurried(cmd), seekNamesakes, func(cmd *cobra.Command, a *authority.Authority) error {
@@ -199,15 +199,27 @@ The names can then be given to new accounts.`,
 		if *namesakes {
 			users, spared = append(users, spared...), nil
 		}
-		return revoke(cmd, a, idsOf(users)...)
+		var byID []fleet.AccountID
+		for i, name := range names {
+			if users[i].ID.String() == name {
+				byID = append(byID, users[i].ID)
+			}
+		}
+		return revoke(cmd, a, idsOf(users), byID)
 	})
 }
 
-func revoke(cmd *cobra.Command, a *authority.Authority, ids ...fleet.AccountID) error {
+// revoke ends some accounts, of which those that are withdrawn were not chosen by their names.
+func revoke(cmd *cobra.Command, a *authority.Authority, ids, withdrawn []fleet.AccountID) error {
+	first, err := a.Withdraw(withdrawn...)
+	if err != nil {
+		return err
+	}
 	n, err := a.Revoke(ids...)
 	if err != nil {
 		return err
 	}
+	n += first
 	fmt.Fprintf(cmd.ErrOrStderr(), "Accounts revoked: %d. Revoked before: %d.\n", n, len(ids)-n)
 	return printAccounts(cmd, a, ids...)
 }
@@ -225,7 +237,8 @@ func revokeInvite(cmd *cobra.Command, a *authority.Authority, file *input[string
 	owner := "an account that this copy of the folder lacks"
 	setIf(u.Name != "", &owner, strconv.Quote(u.Name))
 	fmt.Fprintf(cmd.ErrOrStderr(), "The invite was issued to %s.\n", owner)
-	return revoke(cmd, a, id)
+	ids := []fleet.AccountID{id}
+	return revoke(cmd, a, ids, ids)
 }
 
 func accountOfInvite(a *authority.Authority, file *input[string]) (fleet.AccountID, error) {

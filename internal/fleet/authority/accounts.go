@@ -258,7 +258,7 @@ func (a *Registrar) checkNewNames(names []string) error {
 			if i := slices.IndexFunc(holders, func(u User) bool { return u.InService(now) }); i >= 0 {
 				return fmt.Errorf("there is already an account named %q; \"larchway user invite\" prints its link again", holders[i].Name)
 			}
-			if n := len(holders); n > 0 && !holders[n-1].Revoked { // only the last counts, since earlier releases let expiry free a name
+			if len(keeping(holders)) > 0 {
 				return fmt.Errorf("there is already an account named %q, which has expired; \"larchway user set --expires\" renews it, "+
 					"and \"larchway user revoke\" frees the name", name)
 			}

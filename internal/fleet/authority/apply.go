@@ -17,6 +17,8 @@ type Change struct {
 	Text string
 	// Quota is the present one in bytes, if that was set more finely than in megabytes.
 	Quota uint64
+
+	remade bool // it has no key of its caller's, and so counts again after a setting
 }
 
 // Apply makes a change, unless the account has it under the key already. It is stored under that key, so it
@@ -70,6 +72,9 @@ func (a *Registrar) addition(term entry.Field, change Change, key string) entry.
 	}
 	if term == entry.Quota {
 		addition.Amount = change.Bytes
+	}
+	if change.remade {
+		addition.Check = entry.Remade
 	}
 	if a.inService {
 		addition.By = entry.Service

@@ -96,6 +96,7 @@ func (a *Authority) ExtendOnce(at *Attempts, period string, users []User) (exten
 			if err != nil {
 				return err
 			}
+			change.remade = true
 			lastSet = max(lastSet, a.batch.Row(entry.Accounts, uint64(u.ID)).SetAt(entry.Expires))
 			if isRepeat && a.reaffirm(u, change, key, made) {
 				continue
@@ -141,6 +142,7 @@ func (a *Authority) reaffirm(u User, change Change, key string, made uint64) boo
 		return false
 	}
 	if row.Counts(past) {
+		past.Check = entry.Remade // which release 0.5 did not say
 		a.writeAddition(a.batch, u, past, uint64(max(u.Expires.Unix(), 0)))
 	}
 	return true

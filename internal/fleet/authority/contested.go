@@ -34,7 +34,7 @@ func (a *Registrar) YieldNames(accounts []NewAccount) (names []string, err error
 		return nil
 	})
 	if err == nil && len(ids) > 0 {
-		_, err = a.Revoke(ids...)
+		_, err = a.Withdraw(ids...)
 	}
 	return names, err
 }

@@ -128,18 +128,17 @@ func (a *Registrar) findUsers(names []string, choose func(name string, holders [
 	return users, nil
 }
 
-// current prefers the very spelling that is asked for, since older folders may hold two of one name.
+// current returns the latest holder in service, or else the latest that has kept the name, or else the latest.
+// It prefers the very spelling that is asked for, since older folders may hold two of one name.
 func current(holders []User, name string, now time.Time) User {
-	var exact, alike User
-	for _, u := range holders {
-		if u.Name == name && u.InService(now) {
-			exact = u
-		}
-		if alike.Name == "" || !alike.InService(now) || u.InService(now) {
-			alike = u
+	inService := slices.DeleteFunc(slices.Clone(holders), func(u User) bool { return !u.InService(now) })
+	exact := slices.DeleteFunc(slices.Clone(inService), func(u User) bool { return u.Name != name })
+	for _, candidates := range [][]User{exact, inService, keeping(holders), holders} {
+		if len(candidates) > 0 {
+			return candidates[len(candidates)-1]
 		}
 	}
-	return cmp.Or(exact, alike)
+	return User{}
 }
 
 // namesakes returns the holders in service that spell their name as the current one does.
@@ -148,15 +147,18 @@ func namesakes(holders []User, name string, now time.Time) []User {
 	return slices.DeleteFunc(slices.Clone(holders), func(u User) bool { return u.Name != name || !u.InService(now) })
 }
 
-// FindLatest returns the latest account to get each name, even if that is revoked. The others are
-// older ones in service with those names, which two copies of the folder have then given out.
+// FindLatest returns the latest account to get each name, even if that is revoked, unless it was withdrawn. The others are
+// older ones that have kept those names, which two copies of the folder have then given out.
 func (a *Registrar) FindLatest(names ...string) (latest, others []User, err error) {
 	now := time.Now()
 	latest, err = a.findUsers(names, func(name string, holders []User) (User, error) {
 		name = current(holders, name, now).Name
 		holders = slices.DeleteFunc(holders, func(u User) bool { return u.Name != name })
+		for len(holders) > 1 && holders[len(holders)-1].isWithdrawn() {
+			holders = holders[:len(holders)-1]
+		}
 		last := holders[len(holders)-1]
-		others = append(others, slices.DeleteFunc(holders[:len(holders)-1], func(u User) bool { return !u.InService(now) })...)
+		others = append(others, slices.DeleteFunc(keeping(holders), func(u User) bool { return u.ID == last.ID })...)
 		return last, nil
 	})
 	return latest, others, err

@@ -45,6 +45,10 @@ const (
 	ReplacedLimit = FirstSealed + 35
 	// Token is one that the root key has signed, so that a delegated key can give out the account's link.
 	Token = FirstSealed + 36
+	// Withdrawn has no value. It says that the account was revoked so as to leave its name to another.
+	Withdrawn = FirstSealed + 37
+	// PurgedBy is the service's note of the request that revoked the account with others.
+	PurgedBy = FirstSealed + 38
 )
 
 // TermFields are those that a token has too.

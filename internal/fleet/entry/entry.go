@@ -38,6 +38,9 @@ const (
 	Merges                    // one row, which is written to join the sides of a fork
 )
 
+// Purges has the accounts service's notes of the requests that revoke many accounts. A delegated key may sign it.
+const Purges Table = 11
+
 // A Row is all that its writer knew of one key.
 type Row struct {
 	Key   uint64

@@ -31,6 +31,7 @@ type Tx struct {
 	hasSummary bool                  // it has been read
 	changed    bool                  // the summary has
 	stored     map[entry.Ref]*stored // the entries that the one being added has touched
+	forked     []uint64              // the accounts that have got a second version
 
 	ahead               map[rowKey][]byte // encoded versions, of a Remote database
 	newStates, newNames []any             // for storeRows

@@ -145,9 +145,27 @@ func (db *DB) Add(entries []*entry.Entry) (added int, err error) {
 				added++
 			}
 		}
+		tx.takeBackRevived()
 		return nil
 	})
 	return added, err
+}
+
+// takeBackRevived signs what entry.Versions.Revived calls for, in the accounts that have got a second version.
+func (tx *Tx) takeBackRevived() {
+	var changes []entry.Row
+	for _, key := range tx.forked {
+		versions := tx.versions(entry.Accounts, key)
+		row := versions.Merged()
+		revived := versions.Revived()
+		for _, a := range revived {
+			row = row.Merge(row.TakeBack(a))
+		}
+		if len(revived) > 0 {
+			changes = append(changes, entry.Row{Key: key, Cells: row})
+		}
+	}
+	tx.Write(entry.Accounts, changes)
 }
 
 // admit applies a row of the entry that will be inserted next, and returns its size if it counts.
@@ -160,6 +178,9 @@ func (tx *Tx) admit(h entry.Header, table entry.Table, r entry.Row, old entry.Ve
 		return 0
 	}
 	tx.setVersions(table, r.Key, versions)
+	if table == entry.Accounts && len(versions) > 1 {
+		tx.forked = append(tx.forked, r.Key)
+	}
 	tx.seen.row, tx.seen.rowRef = rowKey{table, r.Key}, tx.summary.LastRef+1
 	if sealed, _ := r.Cells.Get(entry.Name); table == entry.Accounts && len(named.Value) == 0 && len(sealed.Value) > 0 {
 		name := tx.db.NameOf(fleet.AccountID(r.Key), sealed.Value)

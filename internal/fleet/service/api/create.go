@@ -79,11 +79,11 @@ func (c *change) enrol(r *authority.Registrar, _ []authority.User) (u authority.
 func yieldName(r *authority.Registrar, u authority.User, isRepeat bool) (yielded bool, _ error) {
 	holders, err := r.Holders(u.Name)
 	prevails := func(h authority.User) bool {
-		return h.ID != u.ID && stillHolds(h, holders) && (!isRepeat || h.NameWasFree() && u.UntouchedSinceBefore(h))
+		return h.ID != u.ID && authority.StillHolds(h, holders) && (!isRepeat || h.NameWasFree() && u.UntouchedSinceBefore(h))
 	}
 	if !slices.ContainsFunc(holders, prevails) {
 		return false, err
 	}
-	_, err = r.Revoke(u.ID)
+	_, err = r.Withdraw(u.ID)
 	return true, cmp.Or(err, r.Attach(u.ID, otherChanges, nil)) // so that a repeat is refused too
 }

@@ -3,8 +3,6 @@ package api
 import (
 	"slices"
 	"time"
-
-	"larchway.example/larchway/internal/fleet/service"
 )
 
 // findExpired returns the accounts that have run out of time or data, and whose expiry is in the span that the call gives.
@@ -30,37 +28,3 @@ func (s *server) listExpired(c *call) (any, error) {
 	}
 	return names, err
 }
-
-// removeExpired spares an account whose terms have changed since it was found, as by a renewal.
-func (s *server) removeExpired(c *call) (any, error) {
-	matches, err := s.findExpired(c)
-	if err != nil {
-		return nil, err
-	}
-	var names []string
-	for some := range slices.Chunk(matches, removedAtOnce) {
-		_, err := s.do(c.Context(), func(w *service.Work) error {
-			for _, found := range some {
-				u, err := w.User(found.id)
-				if err == nil && u.Account == found.terms.account {
-					names = append(names, u.Name)
-					_, err = w.Revoke(u.ID)
-				}
-				if err != nil {
-					return err
-				}
-			}
-			return nil
-		})
-		if err != nil {
-			return nil, err
-		}
-	}
-	if len(names) == 0 {
-		return nil, errNoneExpired
-	}
-	return names, nil
-}
-
-// removedAtOnce keeps a job short, since other changes wait for it.
-const removedAtOnce = 500

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"net/http"
 	"slices"
-	"time"
 
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/fleet/service"
@@ -65,20 +64,11 @@ func checkFree(r *authority.Registrar, name string) error {
 // holder returns the account that has a name now.
 func holder(holders []authority.User) (authority.User, error) {
 	for _, u := range slices.Backward(holders) {
-		if stillHolds(u, holders) {
+		if authority.StillHolds(u, holders) {
 			return u, nil
 		}
 	}
 	return authority.User{}, errNotFound
-}
-
-// stillHolds reports whether one of a name's holders has kept it. The first two releases gave an expired account's name away.
-func stillHolds(u authority.User, holders []authority.User) bool {
-	next := 1 + slices.IndexFunc(holders, func(h authority.User) bool { return h.ID == u.ID })
-	if next < len(holders) && holders[next].Created().Year() == 1970 { // as that of any earlier release
-		return u.InService(time.Now())
-	}
-	return !u.Revoked
 }
 
 func find(r *authority.Registrar, name string) (authority.User, error) {

@@ -56,11 +56,12 @@ func (s *server) setOwner(c *call) (any, error) {
 	owner := q.get("admin_username")
 	if owner == "" {
 		return nil, errors.New("give the new owner as admin_username")
-	} else if !slices.Contains(s.service.Admins(), owner) {
-		return nil, errNoAdmin
 	}
 	c.body = []byte(owner) // which tells this request from another under the same key
 	return s.alter(c, c.once(otherChanges, onHolder(func(r *authority.Registrar, u authority.User) error {
+		if !slices.Contains(s.service.Admins(), owner) { // a repeat succeeds though that admin has gone since
+			return errNoAdmin
+		}
 		d := detailsOf(r, u)
 		d.Owner = owner
 		return d.store(r, u)

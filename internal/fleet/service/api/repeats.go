@@ -34,6 +34,8 @@ const (
 	newLinks
 )
 
+var errKeyReused = errors.New("this " + keyHeader + " was used for another request")
+
 type pastRequest struct {
 	Key    [8]byte // a hash of the admin and the key
 	Digest [4]byte // of the request
@@ -42,6 +44,15 @@ type pastRequest struct {
 
 func pastRequests(r *authority.Registrar, u authority.User, kind entry.Field) []pastRequest {
 	stored := r.Attachment(u, kind)
+	return decodeRequests(stored)
+}
+
+func encodeRequests(past []pastRequest) []byte {
+	stored, _ := binary.Append(nil, binary.BigEndian, past) // their size is fixed
+	return stored
+}
+
+func decodeRequests(stored []byte) []pastRequest {
 	past := make([]pastRequest, len(stored)/binary.Size(pastRequest{}))
 	_, _ = binary.Decode(stored, binary.BigEndian, past) // there are enough bytes
 	return past
@@ -67,8 +78,7 @@ func (c *call) asPast(key string) pastRequest {
 func (next pastRequest) age() time.Duration { return time.Since(time.Unix(int64(next.At), 0)) }
 
 func (next pastRequest) noteAfter(past []pastRequest, r *authority.Registrar, u authority.User, kind entry.Field) error {
-	stored, _ := binary.Append(nil, binary.BigEndian, append(past, next)) // its size is fixed
-	return r.Attach(u.ID, kind, stored)
+	return r.Attach(u.ID, kind, encodeRequests(append(past, next)))
 }
 
 func (next pastRequest) guard(kind entry.Field, act action) action {
@@ -77,7 +87,7 @@ func (next pastRequest) guard(kind entry.Field, act action) action {
 		for _, u := range slices.Backward(holders) {
 			past := pastRequests(r, u, kind)
 			if i := slices.IndexFunc(past, func(p pastRequest) bool { return p.Key == next.Key }); i >= 0 && past[i].Digest != next.Digest {
-				return u, errors.New("this " + keyHeader + " was used for another request")
+				return u, errKeyReused
 			} else if i >= 0 {
 				return u, nil
 			}
