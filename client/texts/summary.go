@@ -34,9 +34,17 @@ func (l *Language) Describe(st report.Status) Summary {
 		s.DataLeft = l.Text(label) + ": " + l.Text("part_of", l.size(a.LeftBytes), l.size(a.QuotaBytes))
 	}
 	if end := st.Allowance.Expires; !end.IsZero() {
-		s.DaysLeft = l.Text("days_left") + ": " + l.number(max(end.Sub(st.Time), 0).Hours()/24)
+		s.DaysLeft = l.timeLeft(end.Sub(st.Time))
 	}
 	return s
+}
+
+// timeLeft shows 0 only if none is left.
+func (l *Language) timeLeft(left time.Duration) string {
+	if left > 0 && left < 12*time.Hour {
+		return l.Text("hours_left") + ": " + l.number(max(left.Hours(), 0.1))
+	}
+	return l.Text("days_left") + ": " + l.number(max(left, 0).Hours()/24)
 }
 
 // warning translates a warning that the allowance explains. Any other stays in English, as it came.

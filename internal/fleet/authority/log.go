@@ -10,6 +10,13 @@ import (
 // DB returns the folder's copy of the log. It may be used after Close, and beside other commands.
 func (a *Registrar) DB() *logdb.DB { return a.db }
 
+// During returns a copy of a that uses the log in one life only.
+func (a *Registrar) During(life string) *Registrar {
+	bound := *a
+	bound.db = a.db.During(life)
+	return &bound
+}
+
 // Entries returns the whole log, in an entry.Order.
 func (a *Authority) Entries() (signed [][]byte, err error) {
 	if err := a.LogNodes(); err != nil {

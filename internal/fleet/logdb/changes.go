@@ -1,6 +1,8 @@
 package logdb
 
 import (
+	"iter"
+
 	"larchway.example/larchway/internal/base/statefile"
 	"larchway.example/larchway/internal/fleet/entry"
 )
@@ -9,6 +11,26 @@ import (
 func (tx *Tx) LastRef() entry.Ref {
 	tx.loadSummary()
 	return tx.summary.LastRef
+}
+
+// bodiesAfter yields the entries after a place. It reads a few at a time, so the caller may run statements meanwhile.
+func (tx *Tx) bodiesAfter(after entry.Ref) iter.Seq[[]byte] {
+	const fewEntries = 64
+	return func(yield func([]byte) bool) {
+		for ref, more := int64(after), true; more; {
+			var signed []byte
+			var some [][]byte
+			for range tx.each([]any{&ref, &signed}, "SELECT ref, body FROM bodies WHERE ref > $1 ORDER BY ref LIMIT $2", ref, fewEntries) {
+				some = append(some, signed)
+			}
+			more = len(some) == fewEntries
+			for _, signed := range some {
+				if !yield(signed) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // ChangedAfter returns the present state of a table's rows in the next few entries after a place, and the place

@@ -34,7 +34,7 @@ type sighting struct {
 
 	row    rowKey
 	rowRef entry.Ref // the row is in that entry or a later one; zero if there is no row
-	name   string    // empty if there is none
+	name   string    // any, if this process has stored none
 }
 
 // TablesMark, in the life that a Pool gives, comes before what changes whenever a table has been made anew or emptied.
@@ -102,7 +102,7 @@ func (tx *Tx) recognise(before sighting) error {
 }
 
 const ends = `SELECT EXISTS (SELECT 1 FROM entries WHERE id = $1) OR EXISTS (SELECT 1 FROM dropped WHERE id = $1),
-	(SELECT versions FROM states WHERE tbl = $2 AND key = $3), EXISTS (SELECT 1 FROM names WHERE name = $4),
+	(SELECT versions FROM states WHERE tbl = $2 AND key = $3), EXISTS (SELECT 1 FROM names WHERE name = $4), (SELECT coalesce(max(name), '') FROM names),
 	(SELECT coalesce(max(ref), 0) FROM entries), (SELECT id FROM entries ORDER BY ref DESC LIMIT 1), (SELECT coalesce(max(ref), 0) FROM bodies),
 	(SELECT coalesce(max(serial), 0) FROM dropped), (SELECT max(tbl) FROM states) IS NOT NULL, (SELECT value FROM notes WHERE name = '` + summaryNote + `')`
 
@@ -110,11 +110,13 @@ const ends = `SELECT EXISTS (SELECT 1 FROM entries WHERE id = $1) OR EXISTS (SEL
 func (tx *Tx) look() bool {
 	before := tx.seen
 	var hasEntry, hasName, hasRows bool
+	var anyName string
 	var versions, note []byte
 	var lastBody, lastDropped int64
-	tx.one([]any{&hasEntry, &versions, &hasName, &tx.seen.ref, &tx.seen.id, &lastBody, &lastDropped, &hasRows, &note},
+	tx.one([]any{&hasEntry, &versions, &hasName, &anyName, &tx.seen.ref, &tx.seen.id, &lastBody, &lastDropped, &hasRows, &note},
 		ends, before.id, int64(before.row.table), int64(before.row.key), before.name)
 	tx.takeSummary(note)
+	tx.seen.name = cmp.Or(before.name, anyName)
 	var rowRef entry.Ref
 	for _, v := range entry.AppendVersions(nil, versions) {
 		rowRef = max(rowRef, v.Ref)
@@ -174,7 +176,14 @@ func (w *witness) last() sighting {
 func (w *witness) note(s sighting) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if cmp.Or(cmp.Compare(s.checks, w.seen.checks), cmp.Compare(s.ref, w.seen.ref)) > 0 {
-		w.seen = s
+	if s.checks != w.seen.checks {
+		return
 	}
+	if s.ref > w.seen.ref {
+		w.seen.ref, w.seen.id = s.ref, s.id
+	}
+	if s.rowRef > w.seen.rowRef {
+		w.seen.row, w.seen.rowRef, w.seen.name = s.row, s.rowRef, s.name
+	}
+	w.seen.name = cmp.Or(w.seen.name, s.name)
 }

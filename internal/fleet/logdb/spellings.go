@@ -56,18 +56,15 @@ func (tx *Tx) indexFolded(name string, account uint64) {
 
 // foldEarlierNames indexes the names in entries that an earlier release has stored.
 func (tx *Tx) foldEarlierNames() {
-	const entriesAtOnce = 64
 	folded, _ := binary.Uvarint(tx.Note(foldedNote))
 	if folded == 0 && !tx.db.Remote { // PostgreSQL may refuse
 		_ = IndexSigners(tx) // the transaction keeps the error
 	}
-	for ref, last := int64(folded), int64(tx.summary.LastRef); ref < last && tx.err == nil; {
-		var signed []byte
-		from := ref
-		ref = last // unless there is an entry
-		for range tx.each([]any{&ref, &signed}, "SELECT ref, body FROM bodies WHERE ref > $1 ORDER BY ref LIMIT $2", from, entriesAtOnce) {
-			tx.foldNamesIn(signed)
-		}
+	if entry.Ref(folded) == tx.summary.LastRef {
+		return
+	}
+	for signed := range tx.bodiesAfter(entry.Ref(folded)) {
+		tx.foldNamesIn(signed)
 		tx.storeRows()
 		tx.changed = true
 	}

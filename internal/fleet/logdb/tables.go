@@ -23,30 +23,29 @@ type Shape struct {
 // MendTables is the Mend of a Pool whose database others share. That is rebuilt in place, from the entries that it has.
 func (db *DB) MendTables(shapeIn func(life string) Shape) (life string, err error) {
 	check := func(tx *Tx) error {
-		if life = tx.life; shapeIn(life).Whole && tx.look() && tx.consistent() {
+		life = tx.life
+		if shapeIn(life).Whole && tx.look() && tx.consistent() {
 			return nil
 		}
 		return errChanged
 	}
-	if err := db.View(check); !errors.Is(err, statefile.ErrDamaged) {
+	err = db.View(check)
+	if errors.Is(err, statefile.ErrDamaged) && !shapeIn(life).Absent {
+		time.Sleep(copyPause) // a dump may be under way
+		err = db.View(check)
+	}
+	if !errors.Is(err, statefile.ErrDamaged) {
 		return life, err
 	}
-	if !shapeIn(life).Absent {
-		time.Sleep(copyPause) // a dump may be under way
-	}
-	rebuilt := false
 	err = db.transact(false, func(tx *Tx) error {
-		if check(tx) == nil { // it has ended, or another process has mended the tables
+		if tx.life != life { // the tables have just been made, or another process has rebuilt them
 			return nil
 		}
-		rebuilt = true
-		return tx.refill(shapeIn(tx.life))
+		return tx.refill(shapeIn(life))
 	})
-	if err != nil || !rebuilt {
-		return life, err
+	if err == nil {
+		err = db.View(check)
 	}
-	db.noteRebuilt("database", db.Path)
-	err = db.View(check)
 	return life, err
 }
 
@@ -54,16 +53,15 @@ func (tx *Tx) refill(shape Shape) error {
 	if err := tx.checkNetwork(); err != nil {
 		return err
 	}
+	tx.db.noteRebuilt("database", tx.db.Path)
 	tx.exec(shape.Hold)
 	var entries []*entry.Entry
-	var signed []byte
-	for range tx.each([]any{&signed}, "SELECT body FROM bodies") {
+	for signed := range tx.bodiesAfter(0) {
 		if e, err := entry.Verify(tx.db.Authority, signed); err == nil {
 			entries = append(entries, e)
 		}
 	}
 	tx.exec(shape.Clear)
-	tx.summary = summary{}
 	for _, e := range newestFirst(entries) {
 		tx.Add(e)
 	}

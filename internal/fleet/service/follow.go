@@ -24,22 +24,14 @@ const roundEvery = 250 * time.Millisecond
 
 // follow keeps the database level with the exits, and the service's state with the database.
 func (s *Service) follow(ctx context.Context) {
-	serving, remindAt := false, time.Now().Add(readyWait)
 	for round := 0; round == 0 || ctxtime.Sleep(ctx, roundEvery); round++ {
 		st, _ := s.current()
 		st.fault = s.round(ctx, &st, round)
+		st.found = time.Now()
 		s.mu.Lock()
 		close(s.changed)
 		s.state, s.changed = st, make(chan struct{})
 		s.mu.Unlock()
-		fault := s.Fault()
-		if fault == nil && !serving {
-			s.log.Info("serving")
-		} else if fault != nil && ctx.Err() == nil && (serving || time.Now().After(remindAt)) {
-			s.log.Warn("not serving", "cause", fault)
-			remindAt = time.Now().Add(30 * time.Second)
-		}
-		serving = fault == nil
 	}
 }
 
@@ -77,6 +69,7 @@ func (s *Service) round(ctx context.Context, st *state, round int) error {
 	if s.unwritten.Load() && s.db.Update(probe) == nil {
 		s.unwritten.Store(false)
 	}
+	s.checkWritable(st)
 	s.even(ctx, st.exits[round%len(st.exits)], life)
 	if !untidy {
 		return nil

@@ -2,7 +2,6 @@ package service
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"time"
 
@@ -24,14 +23,36 @@ type Snapshot struct {
 	Nodes     []*fleet.Record
 }
 
-// Read returns an account. It gives one that it does not know a second to arrive from the exits.
-func (s *Service) Read(ctx context.Context, id fleet.AccountID) (snapshot Snapshot, err error) {
-	asked := time.Now()
-	waited := s.await(ctx, func(st state) bool {
-		snapshot, err = s.snapshot(st, id)
-		return err != nil || snapshot.User.Name != "" || time.Since(asked) > time.Second
-	})
-	return snapshot, errors.Join(waited, err)
+// Read returns an account, unless the service has lost touch with its database or with the exits.
+func (s *Service) Read(ctx context.Context, id fleet.AccountID) (Snapshot, error) {
+	if err := s.await(ctx, func(state) bool { return true }); err != nil {
+		return Snapshot{}, err
+	}
+	st, _ := s.current()
+	if err := st.checkFresh(); err != nil {
+		return Snapshot{}, err
+	}
+	return s.snapshot(st, id)
+}
+
+// Refresh returns once Read shows all that had been confirmed at its call. Callers share one job at a time, so they crowd out no change.
+func (s *Service) Refresh(ctx context.Context) error {
+	job := func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.Background(), storeLimit)
+		defer cancel()
+		return s.Do(ctx, func(*Work) error { return nil })
+	}
+	for range 2 { // the first may have begun before the call
+		select {
+		case <-ctx.Done():
+			return unavailable(ctx.Err())
+		case result := <-s.refreshes.DoChan("", job):
+			if result.Err != nil {
+				return result.Err
+			}
+		}
+	}
+	return nil
 }
 
 func (s *Service) snapshot(st state, id fleet.AccountID) (Snapshot, error) {
@@ -48,11 +69,16 @@ func (s *Service) snapshot(st state, id fleet.AccountID) (Snapshot, error) {
 }
 
 // Use asks the exits what an account has used, and reports whether some keeper of that has answered.
-func (s *Service) Use(ctx context.Context, id fleet.AccountID) (_ usage.Sum, known bool) {
+// Its calls get only a part of each exit's queue, which changes need too.
+func (s *Service) Use(ctx context.Context, id fleet.AccountID) (_ usage.Holding, known bool) {
+	if s.counting.Acquire(ctx, 1) != nil {
+		return usage.Holding{}, false
+	}
+	defer s.counting.Release(1)
 	st, _ := s.current()
 	sums, _ := storeOnce(ctx, st.exits, directory.Store{Writer: s.writer(st), Ask: []fleet.AccountID{id}}, true) // an error leaves the sum out
 	sum, known := sums[id]
-	return sum.Sum, known
+	return sum, known
 }
 
 // visitsWait keeps one slow exit from holding up what the others have seen.

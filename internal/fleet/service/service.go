@@ -19,6 +19,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
+
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/fleet/directory"
@@ -39,6 +42,8 @@ type Service struct {
 	nodes     *ledger.Ledger
 	jobs      chan *job
 	fetching  directory.Turn
+	refreshes singleflight.Group
+	counting  *semaphore.Weighted // the questions that Use has put to the exits
 	tasks     sync.WaitGroup
 	instance  string        // random
 	far       farMark       // only commitAll uses it
@@ -53,19 +58,23 @@ type Service struct {
 
 // state is what follow last found. Its maps and slices never change.
 type state struct {
+	found   time.Time
 	life    string          // of the database when it had caught up
 	fault   error           // why nothing can be answered, or nil
 	records []*fleet.Record // of the nodes
 	roster  *fleet.Roster
 	exits   []*exit
 	admins  map[string]string // names, by the hash of the token
+
+	locked   error     // why the database would not take a change, or nil
+	writable time.Time // when it last would
 }
 
 // New returns a service that does nothing until Run. The log of the mandate's Registrar must have a Pool.
 func New(m *authority.Mandate, log *slog.Logger) (*Service, error) {
 	s := &Service{
 		registrar: m.Registrar, db: m.Registrar.DB(), identity: m.Identity, log: log, nodes: ledger.New(m.Identity.Authority, nil),
-		jobs: make(chan *job, maxWaiting), fetching: make(directory.Turn, 1), changed: make(chan struct{}),
+		jobs: make(chan *job, maxWaiting), fetching: make(directory.Turn, 1), changed: make(chan struct{}), counting: semaphore.NewWeighted(maxQueued / 4),
 		state: state{fault: errors.New("it is starting")}, instance: rand.Text(),
 	}
 	_, err := s.nodes.Add(m.Nodes...)
@@ -75,12 +84,19 @@ func New(m *authority.Mandate, log *slog.Logger) (*Service, error) {
 // Run works until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	s.tasks.Go(func() { s.commitAll(ctx) })
+	s.tasks.Go(func() { s.logHealth(ctx) })
 	s.follow(ctx)
 	s.tasks.Wait()
 }
 
 // Registrar returns what reads accounts and gives keys. Changes must go through Do.
 func (s *Service) Registrar() *authority.Registrar { return s.registrar }
+
+// Reader is Registrar for reads that make an answer. They fail once the database may have lost something.
+func (s *Service) Reader() *authority.Registrar {
+	st, _ := s.current()
+	return s.registrar.During(st.life)
+}
 
 // Nodes returns every node's present record.
 func (s *Service) Nodes() *ledger.Ledger { return s.nodes }
@@ -98,18 +114,6 @@ func (s *Service) current() (state, <-chan struct{}) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.state, s.changed
-}
-
-// Fault says why the service cannot answer, or is nil.
-func (s *Service) Fault() error {
-	st, _ := s.current()
-	if st.fault != nil {
-		return unavailable(st.fault)
-	}
-	if s.unwritten.Load() {
-		return unavailable(errors.New("its database takes no changes, as when its disk is full"))
-	}
-	return checkReach(st.exits)
 }
 
 // readyWait is how long a request waits for a service that is catching up.
@@ -139,6 +143,9 @@ func (s *Service) Admin(ctx context.Context, token string) (name string, err err
 		name = st.admins[hash]
 		return name != "" || time.Since(asked) > time.Second
 	})
+	if st, _ := s.current(); err == nil && name == "" {
+		err = st.checkFresh()
+	}
 	return name, err
 }
 

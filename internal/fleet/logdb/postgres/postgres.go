@@ -37,9 +37,15 @@ const (
 	settings = `SELECT set_config('idle_in_transaction_session_timeout', '` + idleLimit + `', true),
 		set_config('enable_seqscan', 'off', true), set_config('jit', 'off', true),
 		set_config('search_path', '` + ownSchema + `, ' || current_setting('search_path'), true)`
-	// lock is that for a writer. It insists on a commit that outlives such a crash.
-	lock = settings + `, pg_advisory_xact_lock($1),
+	// lock is that for a writer. It gives up after a second, and insists on a commit that outlives the crash of one backend.
+	lock = settings + `, set_config('lock_timeout', '1s', true), pg_advisory_xact_lock($1), set_config('lock_timeout', '0', true),
 		CASE current_setting('synchronous_commit') WHEN 'off' THEN set_config('synchronous_commit', 'local', true) END`
+	// evict ends the session that has the lock, if that has waited for its client for idleLimit. The server's own
+	// timer does not run within a statement, which a client may have sent in part, or whose result it may not be reading.
+	evict = `SELECT pg_terminate_backend(pid) FROM pg_locks JOIN pg_stat_activity USING (pid)
+		WHERE locktype = 'advisory' AND granted AND (classid::bigint << 32 | objid::bigint) = $1 AND datname = current_database()
+		AND wait_event_type = 'Client' AND state_change < now() - interval '` + idleLimit + `'`
+	lockNotAvailable = "55P03"
 )
 
 // life has the server's start time and the database, and then the schema and the files of those of its tables that have their keys.
@@ -150,7 +156,7 @@ func shapeIn(life string) logdb.Shape {
 		return logdb.Shape{Whole: true, Hold: "LOCK TABLE bodies", Clear: "TRUNCATE " + tables}
 	}
 	return logdb.Shape{ // only in that schema, since another may have another program's tables
-		Hold:  "SET LOCAL search_path = " + namespace + "; CREATE TABLE IF NOT EXISTS bodies (body BYTEA); LOCK TABLE bodies",
+		Hold:  "SET LOCAL search_path = " + namespace + "; CREATE TABLE IF NOT EXISTS bodies (ref BIGINT, body BYTEA); LOCK TABLE bodies",
 		Clear: "DROP TABLE IF EXISTS " + tables + ";" + schema,
 	}
 }
@@ -174,7 +180,17 @@ func lifeOf(ctx context.Context, tx *sql.Tx) (found string, _ error) {
 	return found, err
 }
 
-func (p *pool) Begin(ctx context.Context, readOnly bool) (_ *sql.Tx, _ string, err error) {
+func (p *pool) Begin(ctx context.Context, readOnly bool) (*sql.Tx, string, error) {
+	for {
+		tx, life, err := p.begin(ctx, readOnly)
+		if refusal, ok := errors.AsType[*pgconn.PgError](err); !ok || refusal.Code != lockNotAvailable {
+			return tx, life, err
+		}
+		_, _ = p.ExecContext(ctx, evict, int64(writersLock)) // a role may not end another's session, and then the wait goes on
+	}
+}
+
+func (p *pool) begin(ctx context.Context, readOnly bool) (_ *sql.Tx, _ string, err error) {
 	options := &sql.TxOptions{Isolation: sql.LevelReadCommitted} // so that it sees what the lock's last holder wrote
 	if readOnly {
 		options = &sql.TxOptions{Isolation: sql.LevelRepeatableRead, ReadOnly: true}

@@ -3,6 +3,7 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	_ "embed"
 	"encoding/json"
@@ -186,14 +187,27 @@ func (s *server) forAdmins(handle func(*call) (any, error)) endpoint {
 		}
 		c.body, err = io.ReadAll(r.Body)
 		if err != nil {
-			return nil, err
+			return nil, unread(err)
 		}
 		return handle(c)
 	}
 }
 
+// unread is the result of a body that was too long, or did not arrive. The request may be a repeat of one that has counted, so only the first is final.
+func unread(err error) error {
+	if errors.As(err, new(*http.MaxBytesError)) {
+		return err
+	}
+	return refusal{http.StatusServiceUnavailable, "the request's body did not arrive whole and in time; repeat the request"}
+}
+
 // logIn is for bots that begin with a name and a password. The password is the token itself.
 func (s *server) logIn(r *http.Request) (any, error) {
+	body, err := io.ReadAll(r.Body) // first, since PostFormValue hides errors
+	if err != nil {
+		return nil, unread(err)
+	}
+	r.Body = io.NopCloser(bytes.NewReader(body))
 	name, err := s.service.Admin(r.Context(), r.PostFormValue("password"))
 	if err == nil && name != "" {
 		err = s.refresh(service.WithToken(r.Context(), r.PostFormValue("password")))

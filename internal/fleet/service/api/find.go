@@ -80,7 +80,10 @@ func (s *server) findQuickly(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	r, text := s.service.Registrar(), strings.TrimSpace(q.get("search"))
+	if err := s.refresh(c.Context()); err != nil {
+		return nil, err
+	}
+	r, text := s.service.Reader(), strings.TrimSpace(q.get("search"))
 	out := found{page: page{Users: []*User{}}, Partial: !s.awaitIndex()}
 	matches, total := s.index.newest(fold(text), maxFound)
 	if named, err := find(r, text); err == nil {
@@ -95,9 +98,6 @@ func (s *server) findQuickly(c *call) (any, error) {
 	}
 	users = slices.DeleteFunc(users, func(u authority.User) bool { return u.Revoked || u.Name == "" })
 	out.Total = max(total-len(matches), 0) + len(users)
-	if len(users) == 0 {
-		return out, s.refresh(c.Context())
-	}
 	err = s.withUse(c.Context(), users, func(r *authority.Registrar, u authority.User, sums directory.Sums) {
 		out.Users = append(out.Users, Describe(r, u).WithUse(sums[u.ID].Sum, sums[u.ID].Behind))
 	})

@@ -118,7 +118,7 @@ func (s *server) list(c *call) (any, error) {
 	if len(matches) > maxPage {
 		return nil, fmt.Errorf("there are %d users: give a limit of %d at most, and an offset", out.Total, maxPage)
 	}
-	users, err := readMatches(s.service.Registrar(), matches)
+	users, err := readMatches(s.service.Reader(), matches)
 	if err != nil {
 		return nil, errors.Join(service.ErrUnavailable, err)
 	}

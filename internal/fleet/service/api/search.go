@@ -114,7 +114,7 @@ func (s *server) eachUser(ctx context.Context, names []string, f func(authority.
 	if err := s.refresh(ctx); err != nil {
 		return err
 	}
-	r := s.service.Registrar()
+	r := s.service.Reader()
 	seen := map[fleet.AccountID]bool{}
 	for _, name := range names {
 		u, err := find(r, name)

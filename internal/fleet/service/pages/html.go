@@ -87,6 +87,9 @@ func (v view) writeState(m *markup) {
 	for _, left := range v.Left {
 		m.line(`<p>%s</p>`, left)
 	}
+	if v.Closed {
+		return
+	}
 	if v.Renew != "" {
 		m.line(`<a class="%s" href="%s" rel="noreferrer">%s</a>`, button, v.Renew, v.Text("account_renew"))
 	} else if v.Refused {

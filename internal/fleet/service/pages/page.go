@@ -28,6 +28,7 @@ type view struct {
 
 	State   string // the key of its headline
 	Refused bool
+	Closed  bool     // for good, so it cannot be renewed
 	AtLimit bool     // a device has lately been turned away
 	Left    []string // of data and days, as far as they are limited
 
@@ -65,8 +66,8 @@ func (s *Server) describe(ctx context.Context, account service.Snapshot) *api.Us
 		}
 		return nil, ctx.Err()
 	})
-	if sum, known := answer.(usage.Sum); known {
-		u.WithUse(sum, false)
+	if sum, known := answer.(usage.Holding); known {
+		u.WithUse(sum.Sum, sum.Behind)
 	}
 	return u
 }
@@ -99,6 +100,7 @@ func (v *view) describe(account authority.User, u *api.User) {
 	lapse := account.Lapse(now, account.Revoked, used)
 	v.State, v.Refused = texts.LapseKey(lapse), lapse != fleet.NoLapse
 	if account.Revoked {
+		v.Closed = true
 		return
 	}
 	summary := v.Describe(report.Status{Time: now, Allowance: left})
@@ -107,6 +109,11 @@ func (v *view) describe(account authority.User, u *api.User) {
 		summary.DataLeft = v.Text("account_no_quota")
 	case u.UsedTraffic == nil:
 		summary.DataLeft = v.Text("account_use_unknown")
+	case u.AtLeast && left.LeftBytes > 0:
+		summary.DataLeft += " " + v.Text("account_or_less")
+	}
+	if mayBeSpent := u.DataLimit != nil && u.UsedTraffic == nil; mayBeSpent && !v.Refused {
+		v.State = "account_unknown"
 	}
 	if left.Expires.IsZero() {
 		summary.DaysLeft = v.Text("account_no_expiry")

@@ -58,26 +58,61 @@ func (s *Server) Intercept(w http.ResponseWriter, r *http.Request) bool {
 	if !ok {
 		return false
 	}
-	account, err := s.Service.Read(r.Context(), id)
+	account, err := s.read(r.Context(), id, asked)
 	if err != nil {
 		w.Header().Set("Retry-After", "5")
 		send(w, http.StatusServiceUnavailable, "text/plain; charset=utf-8", []byte(languageOf(r).Text("account_unavailable")))
 		return true
 	}
-	ticket, mirrorKey := account.Registrar.Ticket(account.User.Account), account.Registrar.MirrorKey(account.User.Account)
-	switch {
-	case account.User.Name == "":
-		return false
-	case asked.ticket.Equal(ticket):
+	ticket := account.Registrar.Ticket(account.User.Account)
+	switch asked.partOf(account) {
+	case thePage:
 		s.servePage(w, r, account)
-	case isSame(asked.file, ticket.ReplyPath()):
+	case theReply:
 		send(w, http.StatusOK, sealedType, ticket.SealReply(s.reply(r.Context(), account)))
-	case isSame(asked.file, mirrorKey.Path()):
-		send(w, http.StatusOK, sealedType, s.mirrorFile(r.Context(), account, mirrorKey))
+	case theMirrorFile:
+		send(w, http.StatusOK, sealedType, s.mirrorFile(r.Context(), account, account.Registrar.MirrorKey(account.User.Account)))
 	default:
 		return false
 	}
 	return true
+}
+
+// read asks the exits before it lets an address pass for unknown, since a client takes that for final.
+func (s *Server) read(ctx context.Context, id fleet.AccountID, asked request) (service.Snapshot, error) {
+	account, err := s.Service.Read(ctx, id)
+	if err != nil || asked.partOf(account) != nothing {
+		return account, err
+	}
+	if err := s.Service.Refresh(ctx); err != nil {
+		return account, err
+	}
+	return s.Service.Read(ctx, id)
+}
+
+// A part is one of the things at an account's address.
+type part int
+
+const (
+	nothing part = iota
+	thePage
+	theReply
+	theMirrorFile
+)
+
+func (r request) partOf(account service.Snapshot) part {
+	ticket := account.Registrar.Ticket(account.User.Account)
+	switch {
+	case account.User.Name == "":
+		return nothing
+	case r.ticket.Equal(ticket):
+		return thePage
+	case isSame(r.file, ticket.ReplyPath()):
+		return theReply
+	case isSame(r.file, account.Registrar.MirrorKey(account.User.Account).Path()):
+		return theMirrorFile
+	}
+	return nothing
 }
 
 // Before returns a handler that gives next whatever is no address.
