@@ -152,11 +152,11 @@ type extension struct {
 func (e extension) apply(r *authority.Registrar, u authority.User, key string) error {
 	limit := detailsOf(r, u).limit(u)
 	if e.Bytes > 0 && limit == 0 {
-		return errors.New("the account has no data_limit to add to")
+		return errors.New("the account's data is not limited, so there is nothing to add to")
 	}
 	sum := change{DataLimit: new(amount(limit) + e.Bytes)}
-	if err := sum.check(); err != nil {
-		return err
+	if sum.check() != nil {
+		return errors.New("the account's data would be more than a quota can be")
 	}
 	_, err := r.Apply(u, authority.Change{Seconds: uint64(e.Seconds), Bytes: uint64(e.Bytes), Text: fmt.Sprint(e.Seconds, e.Bytes), Quota: limit}, key)
 	return err

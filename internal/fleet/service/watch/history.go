@@ -24,8 +24,9 @@ type Point struct {
 }
 
 type history struct {
-	points []Point
-	recent map[fleet.NodeID][]int64 // replaced whole, so that a reader may keep it
+	points  []Point
+	present *Point
+	recent  map[fleet.NodeID][]int64 // replaced whole, so that a reader may keep it
 }
 
 func (h *history) add(s operator.Survey) {
@@ -44,10 +45,10 @@ func (h *history) add(s operator.Survey) {
 	for _, r := range s.Relays {
 		note(r.NodeState)
 	}
-	h.recent = recent
+	h.recent, h.present = recent, nil
 	h.points = h.since(s.Time.Add(-Memory))
 	if s.Answered > 0 { // otherwise the load is unknown, and not zero
-		h.points = append(h.points, p)
+		h.points, h.present = append(h.points, p), &p
 	}
 }
 

@@ -68,6 +68,8 @@ type View struct {
 	operator.Survey
 	Notes []string `json:"notes"`
 	Load  []Point  `json:"load"`
+	// Present is the load at the last survey, or nil if no exit answered that.
+	Present *Point `json:"present"`
 	// Recent has each node's bits a second at the last few surveys.
 	Recent map[fleet.NodeID][]int64 `json:"recent"`
 }
@@ -82,5 +84,5 @@ func (w *Watcher) View(ctx context.Context, span time.Duration) (View, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	notes := append([]string{}, w.survey.Notes()...)
-	return View{w.survey, notes, w.history.within(w.survey.Time, span), w.history.recent}, nil
+	return View{w.survey, notes, w.history.within(w.survey.Time, span), w.history.present, w.history.recent}, nil
 }

@@ -153,8 +153,12 @@ func TestThePageOfARefusedAccountGivesTheReasonAndNoRelay(t *testing.T) {
 	h.ok("PUT /api/user/b", shop.Fields{"status": "disabled"})
 	h.ok("DELETE /api/user/c", nil)
 	for reason, account := range ended {
-		if linkOnPage.MatchString(h.shows(account.SubscriptionURL, reason, "shop.example/renew").body) {
+		page := h.shows(account.SubscriptionURL, reason).body
+		if linkOnPage.MatchString(page) {
 			t.Errorf("an account that %s is given a link", reason)
+		}
+		if offered := strings.Contains(page, "shop.example/renew"); offered == (reason == "has been closed") {
+			t.Errorf("an account that %s is offered a renewal: %v", reason, offered)
 		}
 		invite := testkit.Must(fleet.ParseInvite(account.Links[0]))
 		if _, list, _, err := invite.MirrorKey.Open([]byte(h.visit(invite.Mirrors[0].URL+invite.MirrorKey.Path(), "").body)); err != nil || len(list) > 0 {

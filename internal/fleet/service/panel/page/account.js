@@ -1,8 +1,9 @@
-import { Refusal, get, newChange, send } from "./api.js";
+import { BadToken, Refusal, get, logOut, newChange, poll, send } from "./api.js";
 import { describe, isolated, one, say, show } from "./dom.js";
 import { submitOnce } from "./once.js";
-import { counted, moment, relative, scaled } from "./units.js";
-import { amountsOf, expiryOf, stateOf, useOf } from "./user.js";
+import { amountsOf } from "./typed.js";
+import { counted, moment, relative, scaled, secondsADay } from "./units.js";
+import { expiryOf, stateOf, useOf } from "./user.js";
 
 /** @typedef {import("./user.js").User} User */
 /**
@@ -13,6 +14,11 @@ import { amountsOf, expiryOf, stateOf, useOf } from "./user.js";
  * @property {{client: string, last_heard: string}[]} devices
  * @property {boolean} partial
  */
+
+const refreshEvery = 5000;
+
+// It counts the times that terms have been shown, so that a slow refresh does not replace a change's answer.
+let termsShown = 0;
 
 /** @param {string} name */
 export async function showAccount(name) {
@@ -29,7 +35,29 @@ export async function showAccount(name) {
   offerExtension(view, path);
   offerStatus(view, path, "#suspend", "disabled");
   offerStatus(view, path, "#resume", "active");
+  say(one(view, "#connection", HTMLElement), "Asking the exits…");
   await Promise.all([showContact(view, path), showHandout(one(view, "#handout", HTMLElement), path)]);
+  for (;;) {
+    await new Promise((wake) => setTimeout(wake, refreshEvery));
+    if (!view.isConnected) return;
+    await Promise.all([refreshTerms(view, path), showContact(view, path)]);
+  }
+}
+
+/**
+ * A failure shows below the terms' buttons, which must not move under a finger.
+ * @param {HTMLElement} view
+ * @param {string} path
+ */
+async function refreshTerms(view, path) {
+  const [part, before] = [one(view, "#age", HTMLElement), termsShown];
+  try {
+    const user = /** @type {User} */ (await poll(path));
+    if (termsShown === before && view.isConnected) showTerms(view, user);
+    say(part, "");
+  } catch (error) {
+    say(part, new Error(`The terms and the use may be out of date. ${error instanceof Error ? error.message : ""}`));
+  }
 }
 
 /**
@@ -37,6 +65,7 @@ export async function showAccount(name) {
  * @param {User} user
  */
 function showTerms(view, user) {
+  termsShown++;
   one(view, "h1", HTMLElement).replaceChildren(isolated(user.username), " ", stateOf(user));
   describe(one(view, "#terms", HTMLElement), {
     Expires: expiryOf(user, moment),
@@ -72,11 +101,12 @@ function offerExtension(view, path) {
     if (!amounts.seconds && !amounts.bytes) throw new Refusal("Give the days or the data to add.");
     return newChange("POST", `${path}/extend`, amounts);
   };
-  submitOnce(form, path, extension, (answer, { days, gigabytes }) => {
+  submitOnce(form, path, extension, (answer, fields) => {
     const user = /** @type {User} */ (answer);
     showTerms(view, user);
-    const added = [days && counted(Number(days), "day"), gigabytes && `${gigabytes} GB${recurrenceOf(user)}`];
-    say(form, `Added ${added.filter(Boolean).join(" and ")}.`);
+    const { seconds, bytes } = amountsOf(fields);
+    const added = [seconds && counted(seconds / secondsADay, "day"), bytes && `${scaled(bytes, "B")}${recurrenceOf(user)}`];
+    return `Added ${added.filter(Boolean).join(" and ")}.`;
   });
 }
 
@@ -96,6 +126,7 @@ function offerStatus(view, path, selector, status) {
       showTerms(view, /** @type {User} */ (await send(newChange("PUT", path, { status }))));
       say(part, "");
     } catch (error) {
+      if (error instanceof BadToken) logOut(`${error.message} That press of ${button.textContent} changed nothing.`);
       button.disabled = false;
       const isOpen = error instanceof Error && !(error instanceof Refusal);
       say(part, isOpen ? new Error(`${error.message} This change may have been made. Press ${button.textContent} again to be sure.`) : error);
@@ -109,19 +140,19 @@ function offerStatus(view, path, selector, status) {
  */
 async function showContact(view, path) {
   const part = one(view, "#connection", HTMLElement);
-  say(part, "Asking the exits…");
   try {
-    const contact = /** @type {Contact} */ (await get(`${path}/contact`));
+    const contact = /** @type {Contact} */ (await poll(`${path}/contact`));
     const refusal = contact.last_refusal;
     const devices = contact.devices.map((d) => `${d.client || "unknown client"}, heard ${relative(new Date(d.last_heard))}`);
     describe(one(part, "dl", HTMLElement), {
       "Last contact": contact.last_contact ? moment(new Date(contact.last_contact)) : "none known",
       Client: contact.client || "unknown",
       "Last refusal": refusal ? `${refusal.reason}\n${moment(new Date(refusal.at))}` : "none known",
-      Online: devices.join("\n") || "no device",
+      Online: devices.join("\n") || (contact.partial ? "no device known" : "no device"),
     });
     say(part, contact.partial ? "Some exit did not answer, so this may be incomplete." : "");
   } catch (error) {
+    describe(one(part, "dl", HTMLElement), {}); // an old contact would pass for the present one
     say(part, error);
   }
 }

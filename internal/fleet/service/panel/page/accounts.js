@@ -1,8 +1,9 @@
 import { get, newChange } from "./api.js";
 import { element, isolated, one, say, show } from "./dom.js";
 import { submitOnce } from "./once.js";
+import { amountsOf, devicesOf } from "./typed.js";
 import { counted, relative } from "./units.js";
-import { amountsOf, expiryOf, pageOf, stateOf, useOf } from "./user.js";
+import { expiryOf, pageOf, stateOf, useOf } from "./user.js";
 
 /** @typedef {import("./user.js").User} User */
 /** @typedef {{users: User[], total: number, partial: boolean}} Found */
@@ -68,6 +69,7 @@ export function showAdd() {
   const form = one(show("add"), "form", HTMLFormElement);
   submitOnce(form, "add", newAccount, (user) => {
     location.hash = pageOf(/** @type {User} */ (user));
+    return "Added.";
   });
 }
 
@@ -80,6 +82,6 @@ function newAccount(fields) {
     expire: seconds && Math.floor(Date.now() / 1000) + seconds,
     data_limit: bytes,
     data_limit_reset_strategy: fields.monthly ? "month" : "no_reset",
-    devices: Number(fields.devices),
+    devices: devicesOf(fields),
   });
 }

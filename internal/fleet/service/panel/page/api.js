@@ -4,6 +4,9 @@
 /** The service has answered that it did nothing. After any other error, a change may have been made. */
 export class Refusal extends Error {}
 
+/** The service does not take the token. It did nothing, but an earlier try of the same change may have been made. */
+export class BadToken extends Error {}
+
 /** @typedef {{method: string, path: string, body: object, key: string}} Change */
 
 // The service gives up on the exits after 15 s.
@@ -23,13 +26,29 @@ export async function logIn(token) {
   sessionStorage.setItem("token", token);
 }
 
-export function logOut() {
-  sessionStorage.clear(); // with any unconfirmed change, whose key would mean nothing to another admin
-  dispatchEvent(new HashChangeEvent("hashchange"));
+/**
+ * Asks the panel to forget the token.
+ * @param {string} reason for the log-in form
+ */
+export function logOut(reason) {
+  dispatchEvent(new CustomEvent("log-out", { detail: reason }));
 }
 
 /** @param {string} path */
-export function get(path) {
+export async function get(path) {
+  try {
+    return await poll(path);
+  } catch (error) {
+    if (error instanceof BadToken && isLoggedIn()) logOut(error.message);
+    throw error;
+  }
+}
+
+/**
+ * Is get for what nobody has just asked for. It logs nobody out, who may be typing.
+ * @param {string} path
+ */
+export function poll(path) {
   return request(path, sessionStorage.getItem("token"), {});
 }
 
@@ -65,10 +84,7 @@ async function request(path, token, options) {
     throw new Error("The service does not answer.", { cause });
   }
   if (response.ok) return answer;
-  if (response.status === 401) {
-    if (isLoggedIn()) logOut();
-    throw new Error("That token is wrong, or has been revoked.");
-  }
+  if (response.status === 401) throw new BadToken("That token is wrong, or has been revoked.");
   const sentence = `${String(answer.detail).replace(/^./, (first) => first.toUpperCase())}.`;
   // After too many requests, an earlier try of the same change may still have been made.
   throw response.status >= 500 || response.status === 429 ? new Error(sentence) : new Refusal(sentence);

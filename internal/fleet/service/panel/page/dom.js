@@ -69,5 +69,6 @@ export function isolated(text) {
  */
 export function describe(list, texts) {
   const given = Object.entries(texts).filter(([, text]) => text);
+  if (list.textContent === given.flat().join("")) return; // which keeps what is selected
   list.replaceChildren(...given.flatMap(([term, text]) => [element("dt", "", term), element("dd", "", isolated(text))]));
 }

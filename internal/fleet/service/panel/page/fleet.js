@@ -15,6 +15,7 @@ import { counted, percent, scaled } from "./units.js";
  * @property {Relay[]} relays
  * @property {string[]} notes
  * @property {(Load & {time: number})[]} load
+ * @property {Load | null} present
  * @property {Record<number, number[]>} recent
  */
 
@@ -53,17 +54,21 @@ function showSurvey(view, survey) {
   const notes = sick.length > 0 ? [`Not ok: ${sick.join(", ")}`, ...survey.notes] : survey.notes;
   /** @type {(selector: string, children: Element[]) => void} */
   const fill = (selector, children) => one(view, selector, HTMLElement).replaceChildren(...children);
-  /** @param {"sessions" | "bits_per_second" | "fullness"} field */
-  const samples = (field) => load.map((point) => ({ time: point.time, value: Number(point[field].toFixed(2)) }));
+  /** @type {(title: string, field: "sessions" | "bits_per_second" | "fullness", format: (value: number) => string, top?: number) => Element} */
+  const plotOf = (title, field, format, top) => {
+    const samples = load.map((point) => ({ time: point.time, value: Number(point[field].toFixed(2)) }));
+    const bound = survey.exits_answering < exits.length ? "at least " : "";
+    return plot(title, samples, format, survey.present ? bound + format(survey.present[field]) : "unknown", top);
+  };
 
   const time = new Date(survey.time).toLocaleTimeString("en-GB");
   say(view, `At ${time}, ${survey.exits_answering} of ${counted(exits.length, "exit")} answered, and ${relays.filter(runs).length} of ${counted(relays.length, "relay")} had been heard.`);
   one(view, "#attention", HTMLElement).hidden = notes.length === 0;
   fill("#attention ul", notes.map((note) => element("li", "", note)));
   fill(".plots", [
-    plot("Sessions", samples("sessions"), (count) => count.toLocaleString("en")),
-    plot("Traffic", samples("bits_per_second"), rate),
-    plot("Fullest exit", samples("fullness"), percent, 1),
+    plotOf("Sessions", "sessions", (count) => count.toLocaleString("en")),
+    plotOf("Traffic", "bits_per_second", rate),
+    plotOf("Fullest exit", "fullness", percent, 1),
   ]);
   const blocked = relays.filter(isTroubled).map(blockRow);
   fill("#blocks", blocked.length > 0 ? blocked : [element("li", "faint", "None is known to be.")]);

@@ -28,8 +28,9 @@ export function line(points, gap) {
  * @param {string} title
  * @param {{time: number, value: number}[]} samples
  * @param {(value: number) => string} format
+ * @param {string} present the last sample may be old, or the peak of some minutes
  */
-export function plot(title, samples, format, top = 0) {
+export function plot(title, samples, format, present, top = 0) {
   const [first, last] = [samples[0], samples.at(-1)];
   if (!first || !last) return element("figure", "card", element("figcaption", "title", title), element("div", "faint", "No exit has answered."));
   const peak = Math.max(...samples.map((s) => s.value));
@@ -37,7 +38,7 @@ export function plot(title, samples, format, top = 0) {
   const points = samples.map((s) => ({ x: (s.time - first.time) / span, y: s.value / (Math.max(peak, top) || 1) }));
   const missedSurveys = 35;
   return element("figure", "card",
-    element("figcaption", "title", title, element("span", "", format(last.value))),
+    element("figcaption", "title", title, element("span", "", present)),
     element("div", "faint", `Peak ${format(peak)}`),
     line(points, Math.max(missedSurveys / span, 0.01)),
     element("div", "faint axis", element("span", "", clock(first.time)), element("span", "", clock(last.time))));

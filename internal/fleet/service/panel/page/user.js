@@ -1,5 +1,5 @@
 import { badge } from "./dom.js";
-import { counted, gigabyte, scaled, secondsADay } from "./units.js";
+import { counted, scaled, secondsADay } from "./units.js";
 
 /**
  * An account, as far as the panel reads it. A limit that is null is none.
@@ -54,12 +54,4 @@ export function expiryOf(user, format) {
 /** @param {User} user */
 export function pageOf(user) {
   return `#account/${encodeURIComponent(user.username)}`;
-}
-
-/**
- * Reads a form's days and gigabytes. An empty field gives zero.
- * @param {Record<string, string>} fields
- */
-export function amountsOf(fields) {
-  return { seconds: Number(fields.days ?? 0) * secondsADay, bytes: Math.round(Number(fields.gigabytes ?? 0) * gigabyte) };
 }
