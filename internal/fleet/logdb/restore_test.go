@@ -81,7 +81,7 @@ func TestABackupThatIsStreamedOverTheFileIsNotWrittenTo(t *testing.T) {
 			go func() { done <- write(db, named(20_000, "newcomer")) }()
 			time.Sleep(200 * time.Millisecond)
 			testkit.Must(file.WriteAt(backup, 0))
-			<-done // it may have failed
+			t.Log("the write meanwhile:", <-done)
 			expectSound(t, db, life, 2000)
 		})
 	}
@@ -120,7 +120,7 @@ func TestACopyWithinACommitIsNoticed(t *testing.T) {
 	time.Sleep(300 * time.Millisecond)
 	testkit.Check(t, os.WriteFile(db.Path, backup, 0o600))
 	testkit.Check(t, reader.Rollback())
-	<-done // it may have failed
+	t.Log("the write meanwhile:", <-done)
 	expectSound(t, db, life, 0)
 }
 

@@ -71,9 +71,10 @@ func TestThePanelTakesWhatIsTypedAsMeantOrRefusesIt(t *testing.T) {
 	d.visit(d.url + "/panel/#account/ada")
 	d.fill("[name=days]", "30")
 	x, y := d.centreOf("[name=days]")
-	d.evaluate(`addEventListener("wheel", () => {}, {passive: false})`) // without a listener a headless browser passes the wheel by
+	d.evaluate(`addEventListener("wheel", () => setTimeout(() => { window.turned = true }), {passive: false})`)
 	d.call("Input.dispatchMouseEvent", object{"type": "mouseWheel", "x": x, "y": y, "deltaX": 0, "deltaY": 100})
-	d.click("#extend button", 1)
+	d.await("window.turned === true")
+	d.evaluate("document.querySelector('#extend').requestSubmit()") // the page may still be scrolling
 	d.shows("Added 30 days.")
 	r.expectAda("active", 30)
 }
@@ -152,10 +153,10 @@ func TestAPageSaysWhatItCannotKnow(t *testing.T) {
 	h.bed.Exits[0].Kill()
 	h.await("a bound to be shown as one", func() bool { return strings.Contains(h.visit(ada, "en").body, "5 GB of 5 GB (or less)") })
 
-	h.operate("user add --name bob --offline")
-	bob := h.operate("pages address --name bob --offline")
 	h.bed.Exits[1].Kill()
 	h.bed.Exits[2].Kill()
+	h.operate("user add --name bob --offline")
+	bob := h.operate("pages address --name bob")
 	if status := h.visit(bob, "en").status; status != 503 {
 		t.Errorf("an address that the service cannot have heard of gets %d", status)
 	}

@@ -54,8 +54,6 @@ function bytesOf(typed) {
  * @param {string} typed
  */
 function inLatin(typed) {
-  /** @type {(zero: number) => (digit: string) => string} */
-  const from = (zero) => (digit) => String(digit.charCodeAt(0) - zero);
-  return typed.replace(/[\uff10-\uff19]/g, from(0xff10)).replace(/[\u0660-\u0669]/g, from(0x660)).replace(/[\u06f0-\u06f9]/g, from(0x6f0))
-    .replace(/\p{Cf}/gu, "").trim().toLowerCase();
+  const digit = /[\uff10-\uff19\u0660-\u0669\u06f0-\u06f9]/g; // each zero's code is a multiple of 16
+  return typed.replace(digit, (found) => String(found.charCodeAt(0) % 16)).replace(/\p{Cf}/gu, "").trim().toLowerCase();
 }
