@@ -11,7 +11,7 @@ import (
 	"larchway.example/larchway/internal/fleet/ledger"
 )
 
-// Exits, relays and the operator all even their copies of the log with an exit by the same four calls.
+// Exits, relays, the service and the operator all even their copies of the log with an exit by the same four calls.
 // The caller sends a digest of each bucket, gets the exit's ids in those that differ, and fetches what it
 // lacks. It offers the ids that the exit lacks, and pushes those that it still wants. So no item travels twice.
 const (
@@ -285,7 +285,7 @@ func (s *Server) fetch(caller member, v ledger.View, in list) (list, error) {
 		s.deliveries.ended(caller.id)
 	}
 	items, err := v.Items(ids, maxFetched)
-	if caller.role != fleet.RoleOperator {
+	if caller.role == fleet.RoleExit || caller.role == fleet.RoleRelay { // the service's database may be on this exit's own disk
 		s.PassedOn(ids[:len(items)])
 	}
 	for i, item := range items {
@@ -310,25 +310,42 @@ func (s *Server) push(caller member, _ ledger.View, in list) (list, error) {
 			return list{[]byte(fault.Error())}, nil
 		}
 		return list{nil, []byte(s.run)}, nil
-	} else if caller.role == fleet.RoleOperator {
-		return nil, s.addFromOperator(in)
-	} else if caller.role == fleet.RoleExit {
-		return nil, s.host.Add(in...)
 	}
+	switch caller.role {
+	case fleet.RoleOperator:
+		return nil, s.addFromOperator(in)
+	case fleet.RoleExit:
+		return nil, s.host.Add(in...)
+	case fleet.RoleService:
+		s.addSound(in)
+	case fleet.RoleRelay:
+		s.addParcels(in)
+	default:
+		return nil, errors.New("the role " + caller.role.String() + " may not push")
+	}
+	return nil, nil
+}
+
+// addSound passes over an item that is damaged or forged, which must not keep the others out.
+func (s *Server) addSound(items [][]byte) {
+	if s.host.Add(items...) == nil {
+		return
+	}
+	for _, item := range items {
+		_ = s.host.Add(item)
+	}
+}
+
+func (s *Server) addParcels(parcels [][]byte) {
 	var items [][]byte
-	for _, p := range in {
+	for _, p := range parcels {
 		items = append(items, s.packer.open(p)...)
 	}
 	wanted := slices.DeleteFunc(slices.Clone(items), func(item []byte) bool { return !s.wants(item) })
-	if s.host.Add(items...) != nil { // a seized exit's forgery must not keep the others out, or stay with the relay
-		for _, item := range items {
-			_ = s.host.Add(item)
-		}
-	}
+	s.addSound(items)
 	if len(slices.DeleteFunc(wanted, s.wants)) > 0 {
 		s.deliveries.progressed(time.Now())
 	}
-	return nil, nil
 }
 
 func (s *Server) wants(item []byte) bool { return s.ledger.Wants(entry.IDOf(item)) }
