@@ -39,7 +39,7 @@ func (a *Registrar) YieldNames(accounts []NewAccount) (names []string, err error
 	return names, err
 }
 
-// NameWasFree reports whether a command issued the account, and knew that the service had confirmed no other of its name.
+// NameWasFree reports whether the account's issuer knew that the service had confirmed no other of its name.
 func (u User) NameWasFree() bool { return entry.Cells(u.attached).Has(entry.NameWasFree) }
 
 // UntouchedSinceBefore reports whether the account is older than another, and still has the terms with which it was issued.

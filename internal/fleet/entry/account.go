@@ -35,7 +35,7 @@ const (
 	Name     = FirstSealed     // its stamp orders accounts by age
 	Details  = FirstSealed + 1 // what the accounts service keeps for its callers
 	Requests = FirstSealed + 2 // and the next few: those that the service must not carry out again
-	// NameWasFree has no value. It says that the command which issued the account had heard of all that the service had confirmed.
+	// NameWasFree has no value. It says that the account's issuer had heard of all that the service had confirmed.
 	NameWasFree = FirstSealed + 32
 	// ResetShares says which exits had counted the bytes of a Reset.
 	ResetShares = FirstSealed + 33

@@ -16,7 +16,10 @@ const (
 	Admins  Table = 13 // of the accounts service, by a hash of the secret
 )
 
-// Delegable has a bit for each table that a delegated key may sign. Tables 8 to 11 are kept for its later needs.
+// CastingVote has one cell, which names the database of the accounts service that may give out names with just half of the exits.
+const CastingVote Table = 8
+
+// Delegable has a bit for each table that a delegated key may sign. Tables 9 to 11 are kept for its later needs.
 const Delegable uint64 = 1<<Accounts | 1<<Merges | 0xf<<8
 
 // An entry that a delegated key signs has, in place of the usual kind,

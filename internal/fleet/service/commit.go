@@ -28,7 +28,11 @@ func WithToken(ctx context.Context, token string) context.Context {
 // Work is what a job runs on.
 type Work struct {
 	*authority.Registrar
-	Tx    *logdb.Tx
+	Tx *logdb.Tx
+	// Alone says that no other database which has this set can miss what the batch does, or has confirmed what this one lacks.
+	// What does not commute, such as giving out a name, needs it. Only a job with a Changing context can count on it.
+	Alone bool
+
 	asked []fleet.AccountID
 	job   *job
 }
@@ -48,6 +52,7 @@ func (w *Work) IfRaced(f func(*Work) error) { w.job.ifRaced = f }
 type job struct {
 	ctx     context.Context
 	token   string // its admin's, or empty for the service's own
+	changes bool   // its context is from Changing
 	run     func(*Work) error
 	ifRaced func(*Work) error
 	raced   bool
@@ -77,6 +82,7 @@ func (s *Service) Do(ctx context.Context, f func(*Work) error) (directory.Sums, 
 	}
 	j := &job{ctx: ctx, run: f, done: make(chan struct{})}
 	j.token, _ = ctx.Value(tokenKey{}).(string)
+	j.changes = ctx.Value(changingKey{}) != nil
 	select {
 	case s.jobs <- j:
 	default:
@@ -138,14 +144,19 @@ func takeSome[T any](ctx context.Context, queue chan T, most int) (items []T) {
 
 func (s *Service) commit(ctx context.Context, st state, lease *lease, batch []*job) (order directory.Store, err error) {
 	var lost error
-	err = s.updateLevel(ctx, lease, func(tx *logdb.Tx) error {
+	wantsVote := lease.reach.mayTakeVote() && slices.ContainsFunc(batch, func(j *job) bool { return j.changes })
+	runJobs := func(tx *logdb.Tx) error {
+		alone := lease.reach.alone(func() bool { return s.hasVote(tx, lease.Writer) })
+		if wantsVote && !alone {
+			return errNoVote
+		}
 		registrar, err := s.registrar.Within(tx, st.roster)
 		if err != nil {
 			return err
 		}
-		registrar.Level = reachesMost(st.exits)
+		registrar.Level, registrar.HeardService = lease.reach.mayFold(), alone
 		shareCells(tx, registrar)
-		w := &Work{Registrar: registrar, Tx: tx}
+		w := &Work{Registrar: registrar, Tx: tx, Alone: alone}
 		revoked := map[string]bool{"": false} // read outside Gather, or each batch would send those rows to the exits
 		for _, j := range batch {
 			if _, read := revoked[j.token]; !read {
@@ -168,7 +179,14 @@ func (s *Service) commit(ctx context.Context, st state, lease *lease, batch []*j
 		order.Writer, order.Ask, order.Ends = lease.Writer, w.asked, lease.Tickets
 		lost = lease.checkKept(ctx)
 		return lost
-	})
+	}
+	err = s.updateLevel(ctx, lease, runJobs)
+	if errors.Is(err, errNoVote) {
+		wantsVote = false
+		if err = s.takeVote(ctx, lease); err == nil {
+			err = s.updateLevel(ctx, lease, runJobs)
+		}
+	}
 	if err != nil {
 		lease.giveUp()
 		refused := !errors.Is(err, logdb.ErrNewLife) && !errors.Is(err, errBehind) && lost == nil

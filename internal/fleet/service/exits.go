@@ -91,16 +91,10 @@ func (e *exit) deliverAll(ctx context.Context) {
 // checkReach fails if fewer than half of the exits took their last call.
 func checkReach(exits []*exit) error {
 	failing, cause := faults(exits)
-	if 2*failing > len(exits) {
+	if len(exits) > 0 && !(reach{len(exits) - failing, len(exits)}).half() {
 		return unavailable(tooFew(exits, cause))
 	}
 	return nil
-}
-
-// reachesMost reports whether more than half of the exits took their last call. If not, another database may be confirming changes unseen.
-func reachesMost(exits []*exit) bool {
-	failing, _ := faults(exits)
-	return 2*failing < len(exits)
 }
 
 // check finds out whether the exit can store. It may answer other calls with a full disk.
@@ -127,6 +121,7 @@ func tooFew(exits []*exit, cause error) error {
 }
 
 // storeAtHalf gives an order to all exits, and returns once half of them have stored it and the accounts' keepers have answered.
+// It waits for more than half unless the rest have been failing, since half of two exits is one disk.
 // If some use is needed, it also waits a little for the other exits, and longer for a keeper that is down.
 // The sums leave out an account for which none answers. They are Behind unless every exit has answered.
 func storeAtHalf(ctx context.Context, exits []*exit, order directory.Store, needed []fleet.AccountID) (directory.Sums, error) {
@@ -169,7 +164,7 @@ func storeOnce(ctx context.Context, exits []*exit, order directory.Store, isRead
 	}
 	isPrompt := func(e *exit) bool { return e.prompt(wait) }
 	limit := time.After(storeLimit)
-	for stored, patience := 0, time.After(wait); ; {
+	for stored, patience := (reach{of: len(exits)}), time.After(wait); ; {
 		select {
 		case <-ctx.Done():
 			return nil, ctx.Err()
@@ -180,23 +175,24 @@ func storeOnce(ctx context.Context, exits []*exit, order directory.Store, isRead
 		case r := <-d.receipts:
 			awaited = slices.DeleteFunc(awaited, func(e *exit) bool { return e == r.from })
 			if r.err == nil {
-				stored++
-			} else if 2*(stored+len(awaited)) < len(exits) {
+				stored.have++
+			} else if !stored.plus(len(awaited)).half() {
 				return nil, tooFew(exits, r.err)
 			}
 			for id, sum := range r.sums {
 				sums[id], answers[id] = sums[id].Max(sum), answers[id]+1
 			}
 		}
-		if 2*stored < len(exits) {
+		failing, _ := faults(awaited)
+		wantsCopy := len(order.Entries) > 0 && !stored.most() && failing < len(awaited)
+		if !stored.half() || wantsCopy {
 			continue
 		}
 		waitsOn := patience != nil && slices.ContainsFunc(awaited, isPrompt) && (isRead || !answered(2))
-		failing, _ := faults(awaited)
 		if answered(1) && !waitsOn {
-			return bounded(sums, stored < len(exits)), nil
+			return bounded(sums, !stored.all()), nil
 		} else if failing == len(awaited) {
-			return bounded(sums, stored < len(exits)), errNoKeeper
+			return bounded(sums, !stored.all()), errNoKeeper
 		}
 	}
 }

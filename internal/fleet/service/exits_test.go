@@ -59,3 +59,27 @@ func TestAReadIsALowerBoundUnlessEveryExitAnswers(t *testing.T) {
 		})
 	}
 }
+
+func TestAChangeWaitsForASecondDiskUnlessThatHasBeenFailing(t *testing.T) {
+	const slow = 2 * time.Second
+	for fault, want := range map[error]time.Duration{nil: slow, errFarBehind: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			storing := func(after time.Duration) *exit {
+				e := &exit{Client: new(directory.Client), queue: make(chan *delivery, 1)}
+				go func() {
+					d := <-e.queue
+					time.Sleep(after)
+					d.receipts <- receipt{from: e}
+				}()
+				return e
+			}
+			exits, began := []*exit{storing(0), storing(slow)}, time.Now()
+			exits[1].note(fault)
+			_, err := storeAtHalf(t.Context(), exits, directory.Store{Entries: [][]byte{{1}}}, nil)
+			if took := time.Since(began); err != nil || took != want {
+				t.Errorf("beside an exit with the fault %v it took %v: %v", fault, took, err)
+			}
+			time.Sleep(slow)
+		})
+	}
+}

@@ -179,9 +179,25 @@ func TestAServiceThatReachesOnlyHalfOfTheExitsFoldsNoAddition(t *testing.T) {
 		return level
 	}
 	for _, s := range splitServices(t, false) {
-		if !reachesMost(s.state.exits) {
-			t.Error("it would not fold though no exit has failed it")
+		if mayFold(s) { // no call had failed before this one
+			t.Error("it would fold")
 		}
-		testkit.Eventually(t, "it to stop folding", func() bool { return !mayFold(s) })
 	}
+}
+
+func TestAnExitThatTakesAStoreAgainHasNotYetBeenHeard(t *testing.T) {
+	testkit.Slow(t)
+	s := splitServices(t, false)[0]
+	st, _ := s.current()
+	lease := testkit.Must(s.takeLease(t.Context(), st))
+	for _, e := range st.exits {
+		e.note(nil)
+	}
+	look := &job{ctx: t.Context(), run: func(w *Work) error {
+		if w.Level {
+			t.Error("it would fold what only one half has told it")
+		}
+		return nil
+	}}
+	testkit.Must(s.commit(t.Context(), st, lease, []*job{look}))
 }

@@ -20,6 +20,9 @@ func (s *Service) Fault() error {
 	if err := st.checkFresh(); err != nil {
 		return err
 	}
+	if s.seeksVote(st) {
+		return unavailable(errors.New("it is starting"))
+	}
 	if s.unwritten.Load() {
 		return unavailable(errors.New("its database takes no changes, as when its disk is full"))
 	}

@@ -12,12 +12,8 @@ import (
 	"larchway.example/larchway/internal/fleet/entry"
 )
 
-const (
-	// rivalLife is how long another database is reckoned with after it has asked for a lease.
-	rivalLife = 30 * time.Second
-	// leaseGap is the longest pause after a refusal. It is random, since two that ask together may each get half of the exits.
-	leaseGap = 40 * time.Millisecond
-)
+// leaseGap is the longest pause after a refusal. It is random, since two that ask together may each get half of the exits.
+const leaseGap = 40 * time.Millisecond
 
 var errLeased = errors.New("an instance with another database is changing accounts")
 
@@ -27,6 +23,7 @@ type lease struct {
 	state state
 	began time.Time
 	heads map[entry.ID]*exit // as a hearing's
+	reach reach              // likewise
 }
 
 // takeLease also fetches what others have written.
@@ -35,11 +32,11 @@ func (s *Service) takeLease(ctx context.Context, st state) (*lease, error) {
 		l := &lease{state: st, began: time.Now()}
 		l.Writer, l.Tickets = s.writer(st), []directory.Ticket{directory.Ticket(rand.Uint64())}
 		heard, err := hearOthers(ctx, st, poll{LeaseRequest: l.LeaseRequest})
-		if err == nil && heard.split {
+		if err == nil && !heard.reach.most() {
 			err = s.checkOtherHalf(ctx, st, heard.granted)
 		}
 		if err == nil {
-			l.heads = heard.heads
+			l.heads, l.reach = heard.heads, heard.reach
 			return l, nil
 		}
 		l.giveUp()
@@ -55,7 +52,7 @@ type farMark struct {
 	life string
 }
 
-// checkOtherHalf asks about the first exit that has not answered. Even a rival that knows of no other will ask the very first.
+// checkOtherHalf asks about the first exit that has not answered. A rival that has the other half asks about this one in the same way.
 func (s *Service) checkOtherHalf(ctx context.Context, st state, near []*exit) error {
 	far := st.exits[slices.IndexFunc(st.exits, func(e *exit) bool { return !slices.Contains(near, e) })]
 	if s.far.life != st.life {

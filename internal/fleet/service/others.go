@@ -41,10 +41,11 @@ type hearing struct {
 	rival   time.Duration // how long ago another database asked one of the exits for a lease
 	granted []*exit
 	heads   map[entry.ID]*exit // the newest entries of those, each with one that has it
-	split   bool               // a rival could have the other half
+	reach   reach              // of those that have granted it
 }
 
 // hearOthers returns once the database has all that half of the exits have confirmed to other writers, and they have granted the request.
+// It waits for more than half, unless the rest have been failing.
 func hearOthers(ctx context.Context, st state, p poll) (h hearing, _ error) {
 	exits := st.exits
 	p.life, p.answers = st.life, make(chan answer, len(exits))
@@ -58,13 +59,12 @@ func hearOthers(ctx context.Context, st state, p poll) (h hearing, _ error) {
 	h.rival, h.heads = math.MaxInt64, map[entry.ID]*exit{}
 	limit, awaited := time.After(storeLimit), slices.Clone(exits)
 	for refused, failed := 0, 0; ; {
-		granted, unrivalled := len(h.granted), len(exits) > 0 && slices.Contains(h.granted, exits[0]) && h.rival > rivalLife
+		h.reach = reach{len(h.granted), len(exits)}
 		failing, _ := faults(awaited)
 		switch settled := failing == len(awaited); {
-		case 2*granted > len(exits), 2*granted == len(exits) && refused == 0 && (settled || unrivalled):
-			h.split = 2*granted == len(exits) && granted > 0 && !unrivalled
+		case h.reach.most(), h.reach.half() && refused == 0 && settled:
 			return h, nil
-		case refused > 0 && (settled || 2*(granted+len(awaited)) <= len(exits)):
+		case refused > 0 && (settled || !h.reach.plus(len(awaited)).most()):
 			return h, errLeased
 		}
 		select {
@@ -85,7 +85,7 @@ func hearOthers(ctx context.Context, st state, p poll) (h hearing, _ error) {
 			} else {
 				failed++
 			}
-			if 2*failed > len(exits) {
+			if !(reach{len(exits) - failed, len(exits)}).half() {
 				return h, tooFew(exits, a.err)
 			}
 		}

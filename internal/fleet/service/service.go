@@ -47,6 +47,8 @@ type Service struct {
 	tasks     sync.WaitGroup
 	instance  string        // random
 	far       farMark       // only commitAll uses it
+	vote      vote          // likewise
+	voteTried atomic.Value  // the life of the database for which seekVote has done its work
 	fetched   entry.ID      // the last head that updateLevel has pulled
 	pulls     atomic.Uint64 // counts those that another writer has caused
 	unwritten atomic.Bool   // the database has refused a change, and taken none since
@@ -85,6 +87,7 @@ func New(m *authority.Mandate, log *slog.Logger) (*Service, error) {
 func (s *Service) Run(ctx context.Context) {
 	s.tasks.Go(func() { s.commitAll(ctx) })
 	s.tasks.Go(func() { s.logHealth(ctx) })
+	s.tasks.Go(func() { s.seekVote(ctx) })
 	s.follow(ctx)
 	s.tasks.Wait()
 }

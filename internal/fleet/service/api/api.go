@@ -58,6 +58,7 @@ type call struct {
 	body            []byte
 
 	isChange   bool
+	alone      bool // as its service.Work's
 	needsNoUse bool // its answer shows none, or is of a new account
 }
 

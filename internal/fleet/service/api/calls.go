@@ -17,7 +17,12 @@ import (
 func (s *server) answer(c *call, f func(*service.Work) (authority.User, error)) (*User, error) {
 	var u authority.User
 	var r *authority.Registrar
-	sums, err := s.do(c.Context(), func(w *service.Work) (err error) {
+	ctx := c.Context()
+	if c.isChange {
+		ctx = service.Changing(ctx)
+	}
+	sums, err := s.do(ctx, func(w *service.Work) (err error) {
+		c.alone = w.Alone
 		switch u, err = f(w); {
 		case err != nil || c.needsNoUse:
 		case c.isChange: // it has been made, whether or not the use can be shown
@@ -111,7 +116,7 @@ func (s *server) remove(c *call) (any, error) {
 	_, err := s.alter(c, c.once(otherChanges, func(r *authority.Registrar, holders []authority.User) (authority.User, error) {
 		u, err := holder(holders)
 		for _, h := range holders {
-			if err == nil && (h.ID == u.ID || issuedHere(r, h)) {
+			if err == nil && (h.ID == u.ID || issuedHere(r, h) && u.NameWasFree()) {
 				_, err = r.Revoke(h.ID)
 			}
 		}

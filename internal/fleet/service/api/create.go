@@ -24,9 +24,12 @@ func (s *server) create(c *call) (any, error) {
 	} else if err := s.expectHolds(c.Context(), &in); err != nil {
 		return nil, err
 	}
-	in.owner = c.admin
+	in.owner, c.isChange = c.admin, true
 	yielded := false
 	out, err := s.answer(c, func(w *service.Work) (u authority.User, _ error) {
+		if !w.Alone { // a repeat too, since its first try may not have been confirmed
+			return u, service.ErrNotAlone
+		}
 		holders, err := holdersOf(w.Registrar, in.Username)
 		if errors.Is(err, errAmbiguous) {
 			return u, errExists
@@ -38,7 +41,7 @@ func (s *server) create(c *call) (any, error) {
 			return u, err
 		}
 		isRepeat := slices.ContainsFunc(holders, func(h authority.User) bool { return h.ID == u.ID })
-		c.isChange, c.needsNoUse = true, !isRepeat
+		c.needsNoUse = !isRepeat
 		yield := func(w *service.Work) (err error) {
 			yielded, err = yieldName(w.Registrar, u, isRepeat)
 			return err
@@ -75,7 +78,7 @@ func (c *change) enrol(r *authority.Registrar, _ []authority.User) (u authority.
 }
 
 // yieldName withdraws an account that is not yet confirmed, if another writer has given out its name at the same moment.
-// A repeat's first try may have been confirmed, unless a command has since found the name free and nobody has changed the account.
+// A repeat's first try may have been confirmed, unless another writer has since found the name free and nobody has changed the account.
 func yieldName(r *authority.Registrar, u authority.User, isRepeat bool) (yielded bool, _ error) {
 	holders, err := r.Holders(u.Name)
 	prevails := func(h authority.User) bool {

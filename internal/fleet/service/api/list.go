@@ -150,7 +150,7 @@ func isSuperseded(r *authority.Registrar, u authority.User) bool {
 	if err != nil || latest.ID == u.ID {
 		return false
 	}
-	return issuedHere(r, u) && issuedHere(r, latest)
+	return issuedHere(r, u) && issuedHere(r, latest) && latest.NameWasFree() // release 0.5 could confirm both
 }
 
 type useHandler = func(*authority.Registrar, authority.User, directory.Sums)

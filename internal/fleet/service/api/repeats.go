@@ -42,9 +42,16 @@ type pastRequest struct {
 	At     uint32  // Unix seconds
 }
 
-func pastRequests(r *authority.Registrar, u authority.User, kind entry.Field) []pastRequest {
-	stored := r.Attachment(u, kind)
-	return decodeRequests(stored)
+// The later of two cells holds, so only a service.Work that is Alone may write those fields. Any other puts its note in
+// a field that is made of the key, and so two halves of the exits forget none of each other's. That takes room for good, which the few slots bound.
+const firstSlot, slotBits entry.Field = 1 << 14, 8
+
+func slotOf(kind entry.Field, key [8]byte) entry.Field {
+	return firstSlot + (kind-otherChanges)<<slotBits + entry.Field(key[0])
+}
+
+func pastRequests(r *authority.Registrar, u authority.User, f entry.Field) []pastRequest {
+	return decodeRequests(r.Attachment(u, f))
 }
 
 func encodeRequests(past []pastRequest) []byte {
@@ -67,7 +74,10 @@ func (c *call) once(kind entry.Field, act action) action {
 	if key == "" {
 		return act
 	}
-	return c.asPast(key).guard(kind, act)
+	next := c.asPast(key)
+	return func(r *authority.Registrar, holders []authority.User) (authority.User, error) {
+		return next.guard(kind, c.alone, act)(r, holders)
+	}
 }
 
 func (c *call) asPast(key string) pastRequest {
@@ -81,17 +91,22 @@ func (next pastRequest) noteAfter(past []pastRequest, r *authority.Registrar, u 
 	return r.Attach(u.ID, kind, encodeRequests(append(past, next)))
 }
 
-func (next pastRequest) guard(kind entry.Field, act action) action {
+func (next pastRequest) guard(kind entry.Field, alone bool, act action) action {
 	return func(r *authority.Registrar, holders []authority.User) (authority.User, error) {
+		own, other := kind, slotOf(kind, next.Key)
+		if !alone {
+			own, other = other, own
+		}
 		recent := map[fleet.AccountID][]pastRequest{}
 		for _, u := range slices.Backward(holders) {
-			past := pastRequests(r, u, kind)
+			noted := pastRequests(r, u, own)
+			past := slices.Concat(noted, pastRequests(r, u, other))
 			if i := slices.IndexFunc(past, func(p pastRequest) bool { return p.Key == next.Key }); i >= 0 && past[i].Digest != next.Digest {
 				return u, errKeyReused
 			} else if i >= 0 {
 				return u, nil
 			}
-			recent[u.ID] = slices.DeleteFunc(past, func(p pastRequest) bool { return p.age() > keyLife })
+			recent[u.ID] = slices.DeleteFunc(noted, func(p pastRequest) bool { return p.age() > keyLife })
 			if len(recent[u.ID]) >= maxKeys && !u.Revoked {
 				return u, refusal{http.StatusTooManyRequests, fmt.Sprintf("one account takes %d such requests with an %s in a day", maxKeys, keyHeader)}
 			}
@@ -100,6 +115,6 @@ func (next pastRequest) guard(kind entry.Field, act action) action {
 		if err != nil {
 			return u, err
 		}
-		return u, next.noteAfter(recent[u.ID], r, u, kind)
+		return u, next.noteAfter(recent[u.ID], r, u, own)
 	}
 }
