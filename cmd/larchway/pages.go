@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
@@ -61,7 +62,9 @@ A flag that is left out keeps its value, and an empty one clears it.`,
 		setIf(f.Changed("support"), &p.Support, contactURL(*support))
 		setIf(f.Changed("renew"), &p.Renew, contactURL(*renew))
 		setIf(f.Changed("download"), &p.Downloads, parseDownloads(*downloads))
-		if err := a.SetPages(p); err != nil {
+		var given []string
+		f.Visit(func(flag *pflag.Flag) { given = append(given, flag.Name) })
+		if err := a.SetPages(p, given...); err != nil {
 			return err
 		}
 		if host.URL != "" {

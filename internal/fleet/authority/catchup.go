@@ -59,6 +59,9 @@ func (a *Authority) CatchUp(claims []ledger.Claim) (news News, err error) {
 		if shared, ok := tx.Row(entry.Keys, 0).Get(sharedMirrors); ok && !slices.Equal(a.sealer.openDetails(shared.Value), a.mirrorsText()) {
 			a.shareMirrors(tx)
 		}
+		if err := a.sumUpPages(tx); err != nil {
+			return err
+		}
 		a.hasSigned, news.Namesakes = tx.Join() || adopted || a.hasSigned, a.takeNamesakes(tx)
 		return nil
 	})

@@ -1,7 +1,6 @@
 package authority
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/url"
@@ -26,9 +25,6 @@ type Pages struct {
 
 // A Download is an app that the operator offers.
 type Download struct{ Label, URL string }
-
-// sharedPages is beside sharedMirrors, where a delegated key can read it.
-const sharedPages = sharedMirrors + 2
 
 // Validate reports why the pages could not be served as they are described.
 func (p Pages) Validate() error {
@@ -70,21 +66,12 @@ func checkHref(text string) error {
 	return fmt.Errorf("%q is not a URL such as https://t.me/example or mailto:help@example.org", text)
 }
 
-func (a *Registrar) loadPages(tx *logdb.Tx) error {
-	a.pages = Pages{}
-	if c, ok := tx.Row(entry.Keys, 0).Get(sharedPages); ok {
-		if err := json.Unmarshal(a.sealer.openDetails(c.Value), &a.pages); err != nil {
-			return fmt.Errorf("the pages' settings in the log: %w", err)
-		}
-	}
-	return nil
-}
-
 // Pages returns the network's settings for them, which must not be changed.
 func (a *Registrar) Pages() Pages { return a.pages }
 
 // SetPages replaces those settings. Once there is a host, the log has every account's token, so that a delegated key can serve its link.
-func (a *Authority) SetPages(p Pages) error {
+// A setting that is named as given counts as changed even if it had that value, since another copy of the folder may have given it another.
+func (a *Authority) SetPages(p Pages, given ...string) error {
 	if err := a.CheckMirrorAddr(p.Host.Addr.Addr()); err != nil && p.Host != a.pages.Host {
 		return err
 	}
@@ -92,11 +79,7 @@ func (a *Authority) SetPages(p Pages) error {
 		return err
 	}
 	err := a.update(func(tx *logdb.Tx) error {
-		text, _ := json.Marshal(p) // it has no field that could fail
-		if old, _ := tx.Row(entry.Keys, 0).Get(sharedPages); !slices.Equal(a.sealer.openDetails(old.Value), text) {
-			a.setCell(tx, entry.Keys, 0, sharedPages, a.sealer.sealDetails(text))
-		}
-		return a.loadPages(tx)
+		return a.storePages(tx, p, given)
 	})
 	if err != nil {
 		return err

@@ -1,13 +1,17 @@
 package authority
 
 import (
+	"encoding/json"
 	"net/netip"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
 
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/entry"
+	"larchway.example/larchway/internal/fleet/logdb"
 )
 
 func mirrorAt(ip string) fleet.Mirror {
@@ -43,6 +47,36 @@ func TestAPageLinksOnlyToTheWebAndToMail(t *testing.T) {
 			if p.Validate() == nil {
 				t.Errorf("%+v is taken", p)
 			}
+		}
+	}
+}
+
+func TestACopyOfTheFolderChangesOnlyThePagesSettingThatItIsGiven(t *testing.T) {
+	asInRelease05 := func(a *Authority, p Pages, _ ...string) error {
+		return a.update(func(tx *logdb.Tx) error {
+			a.setCell(tx, entry.Keys, 0, sharedMirrors+2, a.sealer.sealDetails(testkit.Must(json.Marshal(p))))
+			return nil
+		})
+	}
+	for name, move := range map[string]func(*Authority, Pages, ...string) error{"now": (*Authority).SetPages, "in release 0.5": asInRelease05} {
+		a := testkit.Must(Init(filepath.Join(t.TempDir(), "net")))
+		defer a.Close()
+		old := Pages{Host: mirrorAt("192.0.2.1"), Downloads: []Download{{"App", "https://example.org/app"}}}
+		old.Host.Pin[0] = 1
+		testkit.Check(t, a.SetPages(old))
+		backup := copyOf(t, a)
+		testkit.Check(t, move(a, Pages{Host: mirrorAt("192.0.2.2"), Renew: "https://t.me/bot"}))
+		old.Support = "https://t.me/help"
+		testkit.Check(t, backup.SetPages(old, "support", "download"))
+		pull(backup, atAnExit(a))
+		want := Pages{Host: mirrorAt("192.0.2.2"), Support: old.Support, Renew: "https://t.me/bot", Downloads: old.Downloads}
+		var whole Pages
+		testkit.Check(t, backup.view(func(tx *logdb.Tx) error {
+			c, _ := tx.Row(entry.Keys, 0).Get(sharedMirrors + 2)
+			return json.Unmarshal(a.sealer.openDetails(c.Value), &whole)
+		}))
+		if got := backup.Pages(); !reflect.DeepEqual(got, want) || !reflect.DeepEqual(whole, want) {
+			t.Errorf("after a move %s they are %+v, and for release 0.5 %+v", name, got, whole)
 		}
 	}
 }
