@@ -195,9 +195,7 @@ func (o *older) noteWay(p trunk.Packet) {
 
 func (o *older) hear(r olderReport) {
 	x, t := o.x, &o.x.family.olders
-	for id, bytes := range r.Usage {
-		x.fleet.Usage().Count(id, bytes, 0)
-	}
+	x.fleet.Usage().CountFor(r.Usage, r.Labelled)
 	t.mu.Lock()
 	if _, ok := t.all[o]; ok {
 		t.all[o] = r

@@ -121,7 +121,8 @@ func (x *Exit) reportToHead() {
 	head.SendJSON(kindRests, x.egress.ReturnPorts())
 	head.Send(kindPorts, x.egress.Unsettled())
 	head.SendJSON(kindDigests, x.fleet.Inventory())
-	head.SendJSON(kindReport, olderReport{x.memory.own(), x.stats.sessions.Load(), x.stats.bitsPerSecond.Load(), x.fleet.Usage().TakePending(), x.egress.WantsPorts(), x.heldSeats(), x.deviceSeats()})
+	counts, labelled := x.fleet.Usage().TakePending()
+	head.SendJSON(kindReport, olderReport{x.memory.own(), x.stats.sessions.Load(), x.stats.bitsPerSecond.Load(), counts, x.egress.WantsPorts(), x.heldSeats(), x.deviceSeats(), labelled})
 }
 
 // finish moves an older process's clients on, and closes it when the last has gone.

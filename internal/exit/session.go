@@ -7,6 +7,7 @@ import (
 
 	"larchway.example/larchway/internal/exit/accounts"
 	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/usage"
 	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/standby"
 	"larchway.example/larchway/internal/sys/loop"
@@ -28,6 +29,7 @@ type live struct {
 	lastOpen   session.Time  // of a stream or a flow
 	away       time.Duration // the length of the client's outages so far
 	uncounted  uint64        // payload that the account's meter has yet to hear of
+	labels     usage.Labels  // that the account had while that moved
 
 	paths   []*binding
 	streams map[session.StreamID]*stream
@@ -83,6 +85,7 @@ func (x *Exit) open(now session.Time, e *entry, o *offer) {
 	x.sessions.discharge(e)
 	s.reseat()
 	s.use = x.accounts.Add(s.account.ID, s)
+	s.labels = usage.LabelsOf(x.env.Fleet.Terms(s.account)) // after Add, so that any later change is reviewed
 	s.meter(1)
 	x.memory.floors.Add(sessionCost)
 	x.stats.sessions.Add(1)

@@ -5,6 +5,7 @@ import (
 
 	"larchway.example/larchway/internal/exit/accounts"
 	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/usage"
 	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/session"
 )
@@ -45,7 +46,7 @@ func (s *live) countDown(n int) {
 
 // meter passes on the payload so far, and any change in the account's number of sessions.
 func (s *live) meter(sessions int) {
-	s.exit.env.Fleet.Usage().Count(s.account.ID, s.uncounted, sessions)
+	s.exit.env.Fleet.Usage().CountUnder(s.labels, s.account.ID, s.uncounted, sessions)
 	s.uncounted = 0
 }
 
@@ -67,6 +68,7 @@ func (s *live) checkAccount(now session.Time) bool {
 	terms := s.exit.env.Fleet.Terms(s.account)
 	s.account.Pool, s.account.Expires, s.account.QuotaMB = terms.Pool, terms.Expires, terms.QuotaMB
 	s.meter(0)
+	s.labels = usage.LabelsOf(terms)
 	standing := s.exit.standing(terms)
 	called := s.followClock(now)
 	w, barred := bar(standing, s.date(now), caughtUp)

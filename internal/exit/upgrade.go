@@ -79,6 +79,8 @@ type olderReport struct {
 	Seats map[fleet.AccountID]int `json:"seats"`
 	// Devices are the seats of the sessions whose accounts have a limit on those.
 	Devices usage.Seats `json:"devices,omitempty"`
+	// Labelled goes with Usage.
+	Labelled map[fleet.AccountID]usage.Labelled `json:"labelled"`
 }
 
 type headReport struct {

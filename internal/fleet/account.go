@@ -32,8 +32,9 @@ type Account struct {
 
 	// The rest is in the log alone, and in no signed token.
 
-	QuotaIsTotal bool  // the quota does not return with the month
-	Reset        Reset // the last one
+	QuotaIsTotal bool   // the quota does not return with the month
+	Reset        Reset  // the last one
+	Hold         uint32 // the label under which exits note that an account on hold has been used, or zero
 	Suspended    bool
 	Devices      uint16 // sessions at once over all exits
 	Link         Link

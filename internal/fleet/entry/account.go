@@ -33,15 +33,15 @@ const (
 	quotaMark
 
 	Name     = FirstSealed     // its stamp orders accounts by age
-	Details  = FirstSealed + 1 // what the accounts service keeps for its callers
+	Details  = FirstSealed + 1 // what the accounts service was told when it issued the account, or what release 0.5 has made of that
 	Requests = FirstSealed + 2 // and the next few: those that the service must not carry out again
 	// NameWasFree has no value. It says that the account's issuer had heard of all that the service had confirmed.
 	NameWasFree = FirstSealed + 32
 	// ResetShares says which exits had counted the bytes of a Reset.
 	ResetShares = FirstSealed + 33
-	// LiftedHold is the hold in Details that a command has ended. Only the service writes Details, so no command undoes a change there.
+	// LiftedHold is the hold in Details, once that has been ended or replaced.
 	LiftedHold = FirstSealed + 34
-	// ReplacedLimit is likewise the quota in Details that a command has replaced.
+	// ReplacedLimit is likewise the quota in Details.
 	ReplacedLimit = FirstSealed + 35
 	// Token is one that the root key has signed, so that a delegated key can give out the account's link.
 	Token = FirstSealed + 36
@@ -49,6 +49,14 @@ const (
 	Withdrawn = FirstSealed + 37
 	// PurgedBy is the service's note of the request that revoked the account with others.
 	PurgedBy = FirstSealed + 38
+
+	// Each of these replaces one fact in Details, so that a change of one undoes no change of another.
+	Note      = FirstSealed + 40
+	Owner     = FirstSealed + 41
+	Protocols = FirstSealed + 42
+	// Hold and ExactQuota count only while their stamp is the Basis of Expires, and of Quota.
+	Hold       = FirstSealed + 43
+	ExactQuota = FirstSealed + 44
 )
 
 // TermFields are those that a token has too.
@@ -108,6 +116,7 @@ func bit(set bool) uint64 {
 
 // Apply returns a with the terms that were set at stamp since or later.
 func (s Cells) Apply(a fleet.Account, since uint64) fleet.Account {
+	a.Hold = 0
 	for c := range s.All() {
 		if c.Stamp < since {
 			continue
@@ -141,10 +150,17 @@ func (s Cells) Apply(a fleet.Account, since uint64) fleet.Account {
 		case Link:
 			a.Link = fleet.Link{}
 			copy(a.Link[:], c.Value)
+		case Hold:
+			if c.Stamp == s.Basis(Expires) {
+				a.Hold = holdLabel(c.Stamp)
+			}
 		}
 	}
 	return a
 }
+
+// holdLabel is never zero, and is below the label of any reset, which is a time after 2004.
+func holdLabel(stamp uint64) uint32 { return uint32(stamp%(1<<30) + 1) }
 
 // TermsFor returns what the holder of a token gets, given the account's row.
 func (s Cells) TermsFor(token fleet.Account) fleet.Account {

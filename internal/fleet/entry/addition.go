@@ -171,6 +171,14 @@ func (s Cells) SetAt(term Field) uint64 {
 	return c.Stamp
 }
 
+// Basis returns the stamp of the value from which a term's additions start, whether that was set or issued.
+func (s Cells) Basis(term Field) uint64 {
+	if own, _ := s.Get(term); !s.isSum(own) {
+		return max(s.SetAt(term), own.Stamp, Issued)
+	}
+	return max(s.SetAt(term), Issued)
+}
+
 // Setting returns the cells to write for terms that are set outright.
 func (s Cells) Setting(terms []Cell) []Cell {
 	for _, c := range terms {

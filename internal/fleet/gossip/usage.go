@@ -49,6 +49,8 @@ func (f usageFleet) Seized() (ids []fleet.NodeID) {
 
 func (f usageFleet) ResetOf(id fleet.AccountID) uint32 { return f.ledger.Reset(id).Label() }
 
+func (f usageFleet) HoldOf(id fleet.AccountID) uint32 { return f.ledger.Hold(id) }
+
 func (f usageFleet) Call(ctx context.Context, exit fleet.NodeID, r *usage.Request) (*usage.Reply, error) {
 	peers := f.Peers()
 	i := slices.IndexFunc(peers, func(p Peer) bool { return p.ID == exit })

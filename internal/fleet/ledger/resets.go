@@ -5,6 +5,9 @@ import (
 	"larchway.example/larchway/internal/fleet/entry"
 )
 
+// Hold is as in fleet.Account.
+func (l *Ledger) Hold(id fleet.AccountID) uint32 { return l.Terms(fleet.Account{ID: id}).Hold }
+
 // Reset returns an account's last one.
 func (l *Ledger) Reset(id fleet.AccountID) fleet.Reset {
 	l.mu.RLock()

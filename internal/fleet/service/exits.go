@@ -180,7 +180,10 @@ func storeOnce(ctx context.Context, exits []*exit, order directory.Store, isRead
 				return nil, tooFew(exits, r.err)
 			}
 			for id, sum := range r.sums {
-				sums[id], answers[id] = sums[id].Max(sum), answers[id]+1
+				if earlier, ok := sums[id]; ok {
+					sum = earlier.Max(sum)
+				}
+				sums[id], answers[id] = sum, answers[id]+1
 			}
 		}
 		failing, _ := faults(awaited)

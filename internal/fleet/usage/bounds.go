@@ -1,6 +1,7 @@
 package usage
 
 import (
+	"cmp"
 	"time"
 
 	"larchway.example/larchway/internal/fleet"
@@ -19,11 +20,15 @@ type Holding struct {
 	Sum
 	// Behind says that the exit may hold counts which the account's keepers lack, beyond those of the last seconds.
 	Behind bool `json:"behind,omitempty"`
+	// Marked is the label of the account's hold, if it has been used under that.
+	Marked uint32 `json:"marked,omitempty"`
+	// Marks says that the exit notes such use, as release 0.5 does not.
+	Marks bool `json:"marks,omitempty"`
 }
 
 // Max combines two exits' answers.
 func (h Holding) Max(other Holding) Holding {
-	return Holding{h.Sum.Max(other.Sum), h.Behind || other.Behind}
+	return Holding{h.Sum.Max(other.Sum), h.Behind || other.Behind, cmp.Or(h.Marked, other.Marked), h.Marks && other.Marks}
 }
 
 // SumOf returns what this exit holds of an account's use. It reports false if it holds none and is not meant to.
@@ -34,7 +39,7 @@ func (k *Keeper) SumOf(id fleet.AccountID) (_ Holding, tells bool) {
 	if !k.view.Load().keeps(k.self, s) && sum.Total == 0 {
 		return Holding{}, false
 	}
-	return Holding{sum, behind || !current}, true
+	return Holding{sum, behind || !current, k.markedHold(id), true}, true
 }
 
 // isBehind reports whether one of a shard's keepers is not known to have a sheet that it should have by now.

@@ -152,7 +152,7 @@ func (k *Keeper) fold(ctx context.Context, s sheet.Shard, clutter int) error {
 		if today.corrected && e.Hour >= today.period.To {
 			entries[i].Hour = today.hour
 		}
-		if e.Reset != 0 && e.Reset < k.fleet.ResetOf(e.Account) { // so that a sheet does not grow with each reset
+		if e.Reset != 0 && k.isOutdated(e) { // so that a sheet does not grow with each reset or hold
 			entries[i].Reset = 0
 		}
 	}

@@ -70,15 +70,38 @@ func (k *Keeper) Inherit(b Bundle) {
 // Counts is bytes by account.
 type Counts map[fleet.AccountID]uint64
 
-// TakePending returns the bytes that an older process has counted since the last call, for its head to Count.
-func (m *Meter) TakePending() (counts Counts) {
+// A Labelled says which of an account's Counts moved under a reset, and under which hold any did.
+type Labelled struct {
+	Since sheet.Since `json:"since,omitzero"`
+	Hold  uint32      `json:"hold,omitempty"`
+}
+
+// TakePending returns the bytes that an older process has counted since the last call, for its head's CountFor.
+func (m *Meter) TakePending() (counts Counts, labelled map[fleet.AccountID]Labelled) {
+	counts, labelled = Counts{}, map[fleet.AccountID]Labelled{}
 	shards, _ := m.waiting()
 	for _, s := range shards {
-		for id, sum := range m.take(s) {
-			put((*map[fleet.AccountID]uint64)(&counts), id, sum.Total)
+		sums, marks := m.take(s)
+		for id, sum := range sums {
+			counts[id] = sum.Total
+			if l := (Labelled{sum.Since, marks[id]}); l != (Labelled{}) {
+				labelled[id] = l
+			}
 		}
 	}
-	return counts
+	return counts, labelled
+}
+
+// CountFor takes an older process's pending bytes. One of release 0.5 gives no map of labels, so its bytes get the present ones.
+func (m *Meter) CountFor(counts Counts, labelled map[fleet.AccountID]Labelled) {
+	for id, bytes := range counts {
+		if labelled == nil {
+			m.Count(id, bytes, 0)
+		} else if bytes > 0 {
+			m.count(id, Sum{Period: bytes, Total: bytes, Since: labelled[id].Since}, 0)
+			m.mark(id, labelled[id].Hold)
+		}
+	}
 }
 
 // SetUsed gives an older process what its head's Used has returned.

@@ -53,6 +53,8 @@ type Fleet interface {
 	Revoked(fleet.AccountID) bool
 	// ResetOf returns the label of an account's last reset, or zero.
 	ResetOf(fleet.AccountID) uint32
+	// HoldOf returns that of its present hold, or zero.
+	HoldOf(fleet.AccountID) uint32
 	// Call has another exit's Keeper Serve a request.
 	Call(ctx context.Context, exit fleet.NodeID, r *Request) (*Reply, error)
 }
@@ -138,7 +140,7 @@ func Open(config Config) (*Keeper, error) {
 	k.follow()
 	k.followCalendar()
 	k.inherit(earlier)
-	k.resetOf = k.fleet.ResetOf
+	k.labelsOf = func(id fleet.AccountID) Labels { return Labels{k.fleet.ResetOf(id), k.fleet.HoldOf(id)} }
 	k.held = func(id fleet.AccountID, reset uint32) Sum {
 		sum, _ := k.holdings[sheet.ShardOf(id)].sums.get(id, reset, k.today.Load().period)
 		return sum
@@ -337,7 +339,11 @@ func (k *Keeper) sign(shards []sheet.Shard) {
 		}
 		var entries []sheet.Entry
 		hour := k.today.Load().hour
-		for id, sum := range k.take(s) {
+		sums, marks := k.take(s)
+		for id, hold := range marks {
+			entries = append(entries, sheet.Entry{Account: id, Hour: hour, Reset: hold})
+		}
+		for id, sum := range sums {
 			entries = append(entries, sheet.Entry{Account: id, Bytes: sum.Since.Bytes, Hour: hour, Reset: sum.Since.Reset})
 			if sum.Total > sum.Since.Bytes {
 				entries = append(entries, sheet.Entry{Account: id, Bytes: sum.Total - sum.Since.Bytes, Hour: hour})
@@ -363,7 +369,11 @@ func (k *Keeper) countAgain(lost *sheet.Sheet, others []*sheet.Head) {
 	}
 	k.forgetAnswers() // since what was known included these bytes
 	for e := range lost.Entries {
-		k.count(e.Account, sumOf(e.Bytes, e.Reset), 0)
+		if isMark(e, k.fleet.HoldOf(e.Account)) {
+			k.mark(e.Account, e.Reset)
+		} else {
+			k.count(e.Account, sumOf(e.Bytes, e.Reset), 0)
+		}
 	}
 }
 

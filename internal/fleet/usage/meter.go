@@ -18,7 +18,7 @@ const watchTicks, spentTicks = 60, 3600
 // of the accounts that have a quota. It never waits for a disk or a peer.
 // The zero value counts by itself, and it is safe for concurrent use.
 type Meter struct {
-	resetOf func(fleet.AccountID) uint32 // as the Fleet's; a Keeper sets it
+	labelsOf func(fleet.AccountID) Labels // the present ones; a Keeper sets it
 
 	// A Keeper sets these five too. They are called with mu held.
 	held    func(id fleet.AccountID, reset uint32) Sum // the bytes in the sheets that this exit holds
@@ -33,6 +33,7 @@ type Meter struct {
 	mu       sync.Mutex
 	seats    byShard[map[uint64]knownSeat]
 	pending  byShard[Sum]
+	marks    byShard[uint32]      // pending too; see labels.go
 	pressing map[sheet.Shard]bool // some account there has much of what it has left pending
 	watches  byShard[*watch]
 	sessions map[fleet.AccountID]int
@@ -76,16 +77,24 @@ func (t *byShard[V]) set(id fleet.AccountID, v V) {
 	(*t)[s][id] = v
 }
 
-// Count notes that an account has moved more bytes, and has so many more sessions.
+// Count notes that an account has just moved more bytes, and has so many more sessions.
 func (m *Meter) Count(id fleet.AccountID, bytes uint64, sessions int) {
+	var present Labels
+	if m.labelsOf != nil {
+		present = m.labelsOf(id)
+	}
+	m.CountUnder(present, id, bytes, sessions)
+}
+
+// CountUnder is Count for bytes that moved while the account had some labels.
+func (m *Meter) CountUnder(l Labels, id fleet.AccountID, bytes uint64, sessions int) {
 	if bytes == 0 && sessions == 0 {
 		return
 	}
-	var reset uint32
-	if m.resetOf != nil {
-		reset = m.resetOf(id)
+	m.count(id, sumOf(bytes, l.Reset), sessions)
+	if bytes > 0 {
+		m.mark(id, l.Hold)
 	}
-	m.count(id, sumOf(bytes, reset), sessions)
 }
 
 // sumOf returns bytes of this month that were counted under a reset, or under none.
@@ -183,19 +192,20 @@ func (m *Meter) hear(id fleet.AccountID, sum Sum) {
 	}
 }
 
-// take returns a shard's pending bytes, which the caller must see counted.
-func (m *Meter) take(s sheet.Shard) map[fleet.AccountID]Sum {
+// take returns a shard's pending bytes and marks, which the caller must see counted.
+func (m *Meter) take(s sheet.Shard) (taken map[fleet.AccountID]Sum, marks map[fleet.AccountID]uint32) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	taken := m.pending[s]
+	taken, marks = m.pending[s], m.marks[s]
 	delete(m.pending, s)
+	delete(m.marks, s)
 	delete(m.pressing, s)
 	for id, sum := range taken {
 		if w := m.watches[s][id]; w != nil {
 			w.known = m.knownLocked(id, w).Plus(sum)
 		}
 	}
-	return taken
+	return taken, marks
 }
 
 // waiting returns the shards that have pending bytes, and those of them that should not wait their turn.

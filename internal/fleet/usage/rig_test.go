@@ -36,6 +36,7 @@ type rig struct {
 	exits, seized []fleet.NodeID
 	running       map[fleet.NodeID]*exit
 	reset         fleet.Reset // ada's, which an exit that is cut off does not know
+	hold          uint32      // likewise
 	cut           map[fleet.NodeID]bool
 	skew          map[fleet.NodeID]time.Duration // of each one's clock from its start
 	revoked       fleet.AccountID
@@ -165,9 +166,7 @@ func (e *exit) upgrade(count func()) *exit {
 	e.stop()
 	e.Yield(func(b Bundle) { next.Inherit(overJSON(b)) })
 	next.Reclaim()
-	for id, bytes := range e.TakePending() {
-		next.Count(id, bytes, 0)
-	}
+	next.CountFor(e.TakePending())
 	e.Close()
 	return next.run()
 }
@@ -211,6 +210,15 @@ func (w wire) ResetOf(id fleet.AccountID) (label uint32) {
 	w.rig.locked(func() {
 		if id == ada.ID && !w.rig.cut[w.from] {
 			label = w.rig.reset.Label()
+		}
+	})
+	return label
+}
+
+func (w wire) HoldOf(id fleet.AccountID) (label uint32) {
+	w.rig.locked(func() {
+		if id == ada.ID && !w.rig.cut[w.from] {
+			label = w.rig.hold
 		}
 	})
 	return label

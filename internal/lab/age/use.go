@@ -40,6 +40,7 @@ type asSeenBy struct {
 
 func (k *keepers) Exits() []fleet.NodeID          { return k.ids }
 func (k *keepers) ResetOf(fleet.AccountID) uint32 { return 0 }
+func (k *keepers) HoldOf(fleet.AccountID) uint32  { return 0 }
 func (k *keepers) Seized() []fleet.NodeID         { return nil }
 func (k *keepers) Revoked(fleet.AccountID) bool   { return false }
 

@@ -43,7 +43,6 @@ type server struct {
 	limiters  sync.Map               // by the admin's name
 	listing   directory.Turn         // held by the one request that may read all accounts
 	census    atomic.Pointer[census] // the last one of a large network
-	hasHolds  atomic.Bool
 	watcher   *watch.Watcher
 
 	index       index

@@ -35,7 +35,7 @@ func TestANameDoesNotReturnToItsFormerHolder(t *testing.T) {
 func TestOldUseThatTurnsUpLateEndsNoHold(t *testing.T) {
 	h := hold{Seconds: 60, Used: 5, UnseenUntil: 1000}
 	for last, want := range map[sheet.Hour]bool{999: false, 1000: true} {
-		if h.isOver(authority.User{}, usage.Sum{Total: 9, Last: last}) != want {
+		if h.hasBegun(authority.User{}, usage.Holding{Sum: usage.Sum{Total: 9, Last: last}}) != want {
 			t.Errorf("use in the hour %d", last)
 		}
 	}

@@ -90,8 +90,6 @@ func (s *server) modify(c *call) (any, error) {
 	var in change
 	if err := c.decode(&in); err != nil {
 		return nil, err
-	} else if err := s.expectHolds(c.Context(), &in); err != nil {
-		return nil, err
 	} else if in.holds() {
 		before, err := s.read(c)
 		if err != nil {

@@ -21,8 +21,6 @@ func (s *server) create(c *call) (any, error) {
 		return nil, err
 	} else if in.AutoDeleteDays != nil && *in.AutoDeleteDays >= 0 {
 		return nil, errors.New("auto_delete_in_days is not offered; use DELETE /api/users/expired")
-	} else if err := s.expectHolds(c.Context(), &in); err != nil {
-		return nil, err
 	}
 	in.owner, c.isChange = c.admin, true
 	yielded := false
@@ -74,7 +72,7 @@ func (c *change) enrol(r *authority.Registrar, _ []authority.User) (u authority.
 		return u, err
 	}
 	c.chooseFirst(u)
-	return u, c.edited(details{IssuedHere: true, AnyCase: true, Owner: c.owner}).store(r, u)
+	return u, c.storeFirstDetails(r, u)
 }
 
 // yieldName withdraws an account that is not yet confirmed, if another writer has given out its name at the same moment.

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"larchway.example/larchway/internal/fleet/authority"
+	"larchway.example/larchway/internal/fleet/entry"
 )
 
 // An Admin is the holder of a token. An account belongs to the one who has sold it, which only sorts accounts: every token reaches all.
@@ -62,8 +63,6 @@ func (s *server) setOwner(c *call) (any, error) {
 		if !slices.Contains(s.service.Admins(), owner) { // a repeat succeeds though that admin has gone since
 			return errNoAdmin
 		}
-		d := detailsOf(r, u)
-		d.Owner = owner
-		return d.store(r, u)
+		return storeFact(r, u, entry.Owner, &owner)
 	})))
 }

@@ -2,7 +2,6 @@ package api
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
@@ -12,7 +11,6 @@ import (
 
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
-	"larchway.example/larchway/internal/fleet/entry"
 	"larchway.example/larchway/internal/fleet/usage"
 	"larchway.example/larchway/internal/fleet/usage/sheet"
 )
@@ -70,43 +68,6 @@ const (
 
 // statuses are those that the API can give.
 var statuses = []string{active, disabled, limited, expired, onHold}
-
-// details are kept for the API's callers, and no exit can read them.
-type details struct {
-	Note string `json:"n,omitempty"`
-	// Limit is the quota as it was given. Exits count in whole megabytes.
-	Limit      uint64 `json:"l,omitempty"`
-	Hold       hold   `json:"h,omitzero"`
-	IssuedHere bool   `json:"s,omitempty"`
-	// AnyCase says that its name was free in every spelling when it was issued.
-	AnyCase bool   `json:"c,omitempty"`
-	Owner   string `json:"o,omitempty"` // an admin's name
-	// Protocols is an encoded choice, so that details can be compared.
-	Protocols string `json:"p,omitempty"`
-}
-
-func detailsOf(r *authority.Registrar, u authority.User) (d details) {
-	_ = json.Unmarshal(r.Attachment(u, entry.Details), &d) // there may be none
-	if d.Hold.wasLifted(r, u) {
-		d.Hold = hold{}
-	}
-	if d.limitWasReplaced(r, u) {
-		d.Limit = 0
-	}
-	return d
-}
-
-// DropLimit follows a command that sets an account's quota, which may be the same in megabytes as one that was given here in bytes.
-func DropLimit(r *authority.Registrar, u authority.User) error {
-	if limit := detailsOf(r, u).Limit; limit > 0 {
-		return r.Attach(u.ID, entry.ReplacedLimit, fmt.Append(nil, limit))
-	}
-	return nil
-}
-
-func (d details) limitWasReplaced(r *authority.Registrar, u authority.User) bool {
-	return d.Limit > 0 && string(r.Attachment(u, entry.ReplacedLimit)) == fmt.Sprint(d.Limit)
-}
 
 func megabytes(bytes uint64) uint64 { return bytes/1e6 + min(bytes%1e6, 1) }
 
@@ -275,48 +236,14 @@ func (c *change) edit(a *fleet.Account) {
 
 // apply changes an account that exists.
 func (c *change) apply(r *authority.Registrar, u authority.User) error {
-	if h := c.editedHold(detailsOf(r, u).Hold); c.activates(u, h) {
-		c.Expire = h.expiry()
-	}
+	old := detailsOf(r, u)
+	h := c.settleHold(u, old.Hold)
 	if err := c.check(); err != nil {
 		return err
-	} else if err := c.chooseAgain(u, detailsOf(r, u)); err != nil {
+	} else if err := c.chooseAgain(u, old); err != nil {
 		return err
 	} else if err := r.Amend([]authority.User{u}, c.edit); err != nil {
 		return err
 	}
-	return c.applyDetails(r, u)
-}
-
-func (c *change) applyDetails(r *authority.Registrar, u authority.User) error {
-	if old := detailsOf(r, u); c.edited(old) != old {
-		return c.edited(old).store(r, u)
-	}
-	return nil
-}
-
-func (c *change) edited(d details) details {
-	d.Hold = c.editedHold(d.Hold)
-	d.Protocols = cmp.Or(c.protocols, d.Protocols)
-	setFrom(&d.Note, c.Note)
-	setFrom(&d.Limit, (*uint64)(c.DataLimit))
-	if d.Limit%1e6 == 0 {
-		d.Limit = 0
-	}
-	return d
-}
-
-func (d details) store(r *authority.Registrar, u authority.User) error {
-	if d.Hold.wasLifted(r, u) { // and is now made again
-		if err := r.Attach(u.ID, entry.LiftedHold, nil); err != nil {
-			return err
-		}
-	}
-	if d.limitWasReplaced(r, u) { // and is now given again
-		if err := r.Attach(u.ID, entry.ReplacedLimit, nil); err != nil {
-			return err
-		}
-	}
-	text, _ := json.Marshal(d) // it has no field that could fail
-	return r.Attach(u.ID, entry.Details, text)
+	return c.storeDetails(r, u, h)
 }

@@ -118,3 +118,45 @@ func TestZeroAndNullLeaveAHoldAsItIs(t *testing.T) {
 		t.Errorf("made active with no expiry, it is %+v", u)
 	}
 }
+
+func TestBytesFromJustBeforeAResetOrAHoldCountForNeither(t *testing.T) {
+	testkit.Long(t)
+	r := newRig(t)
+	r.serve(r.newKey("shop", "90d"))
+	phone := r.connect(r.ok("POST /api/user", shop.Fields{"username": "ada", "data_limit": 1e9}).Links[0])
+	for range 3 { // so that the exit's own sweep cannot come between each fetch and its change
+		r.ok("PUT /api/user/ada", shop.Fields{"status": "active", "expire": 0})
+		phone.works()
+		r.ok("PUT /api/user/ada", shop.Fields{"status": "on_hold", "on_hold_expire_duration": 86400})
+		phone.works()
+		r.ok("POST /api/user/ada/reset", nil)
+		r.operate("user usage") // which has the exits hand over their last counts
+		if used := *r.ok("GET /api/user/ada", nil).UsedTraffic; used > 0 {
+			t.Fatalf("%d bytes are charged after the reset", used)
+		}
+	}
+	phone.works()
+	r.ok("PUT /api/user/ada", shop.Fields{"status": "on_hold", "on_hold_expire_duration": 86400})
+	r.ok("POST /api/user", shop.Fields{"username": "clock", "status": "on_hold", "on_hold_expire_duration": 60, "on_hold_timeout": time.Now().Unix() + 8})
+	r.await("the service to have looked at its holds", func() bool { return r.ok("GET /api/user/clock", nil).Status == "active" })
+	if status := r.ok("GET /api/user/ada", nil).Status; status != "on_hold" {
+		t.Fatal("with no use since its hold it is", status)
+	}
+	phone.works()
+	r.await("its time to begin", func() bool { return r.ok("GET /api/user/ada", nil).Status == "active" })
+}
+
+func TestAnInstanceBeginsAHoldThatAnotherDatabaseHasSold(t *testing.T) {
+	testkit.Long(t)
+	r := newRig(t)
+	r.serve(r.newKey("other", "90d"))
+	r.ok("GET /health", nil)
+	time.Sleep(6 * time.Second) // until it has read all accounts, and found no hold
+	seller, both := r.serve(r.newKey("shop", "90d")), r.URLs
+	r.URLs = both[1:]
+	link := r.ok("POST /api/user", shop.Fields{"username": "ada", "status": "on_hold", "on_hold_expire_duration": 86400}).Links[0]
+	seller.Kill()
+	r.URLs = both[:1]
+	r.connect(link).works()
+	r.await("its time to begin", func() bool { return r.ok("GET /api/user/ada", nil).Status == "active" })
+}
