@@ -271,6 +271,9 @@ func catchUp(cmd *cobra.Command) (c contact, err error) {
 		}
 		c.ahead, behind = c.ahead || pulled.Ahead || signed, behind || pulled.Entries+news.Foreign > 0
 		c.untold = o.Untold()
+		if c.answered && !o.HasMetExits() {
+			_ = inFolder(cmd, func(_ *cobra.Command, a *authority.Authority) error { return a.MetExits() }) // if not, the next command notes it
+		}
 		if news.Foreign > 0 || news.Service != o.HasService() {
 			continue
 		}

@@ -27,3 +27,15 @@ func TestAConfirmedChangeLastsAsLongAsOneCopyDoes(t *testing.T) {
 		})
 	}
 }
+
+func TestAnAccountThatOnlyTheFolderHasIsNotReportedAsDone(t *testing.T) {
+	d := newDeskWithItsExitDown(t)
+	d.run("user add --name early") // while the network is being prepared
+	exit := d.startExit("e1")
+	d.run("fleet sync")
+	exit.Close()
+	d.refuses("user add --name bob", "no exit has been told")
+	d.refuses("user bulk --count 1 --prefix cy --out links.csv", "no exit has been told")
+	d.run("user add --name dee --offline")
+	d.contains("the accounts", d.run("user list"), "bob")
+}

@@ -29,8 +29,9 @@ func userAddCommand() *cobra.Command {
 		Use:   "add NET --name NAME",
 		Short: "Issue an account and print its invite",
 		Long: `Issue an account and print its invite, one larchway:// link, on standard output.
-It works at once, even if no exit can be told. Send it privately: whoever has the
-link has the account, and knows the addresses of its relays.`,
+It works at once, even if no exit can be told. The command then fails all the same,
+unless no exit has ever answered or you give --offline. Send the link privately:
+whoever has it has the account, and knows the addresses of its relays.`,
 		Example: `  larchway user add mynet --name ada > invite
   larchway user add mynet --name bob --expires 90d --rate 20mbit --max-sessions 3 --qr`,
 	}

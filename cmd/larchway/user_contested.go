@@ -16,18 +16,25 @@ var errNamesTaken = errors.New("the accounts service or another command gave out
 
 var errNoQuorum = errors.New("no more than half of the exits answer, so the accounts service may have given out the same name")
 
-// issuing is upToDateAfter for a command that gives out names.
+var errOnlyInFolder = errors.New(`the account(s) are issued and their links work, but no exit has been told, so they would be lost with this folder: ` +
+	`run "larchway fleet sync" once one is reachable`)
+
+// issuing is upToDateAfter for a command that gives out names. Once a network has run, that fails if no exit can be told.
 func issuing(cmd *cobra.Command, ask errand, work folderWork) *cobra.Command {
-	heardService := false
+	heardService, unheard := false, false
 	return upToDateAfter(cmd, func(cmd *cobra.Command, c contact) error {
 		if c.service && !c.quorum {
 			return fmt.Errorf("%w; if you know that it has not, add --offline", errNoQuorum)
 		}
-		heardService = c.service
+		heardService, unheard = c.service, !c.answered
 		return ask(cmd, c)
 	}, func(cmd *cobra.Command, a *authority.Authority) error {
 		a.HeardService = heardService
-		return work(cmd, a)
+		err := work(cmd, a)
+		if err == nil && unheard && a.HasMetExits() {
+			return errOnlyInFolder
+		}
+		return err
 	})
 }
 

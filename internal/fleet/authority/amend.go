@@ -73,6 +73,26 @@ func (a *Registrar) Told() error {
 	})
 }
 
+// metNote is set once some exit has answered the folder. Until then a network is only being prepared.
+const metNote = "met exits"
+
+// HasMetExits reports whether MetExits has been called.
+func (a *Registrar) HasMetExits() (met bool) {
+	_ = a.view(func(tx *logdb.Tx) error { // a log that cannot be read fails the command anyway
+		met = tx.Note(metNote) != nil
+		return nil
+	})
+	return met
+}
+
+// MetExits notes that an exit has answered.
+func (a *Registrar) MetExits() error {
+	return a.update(func(tx *logdb.Tx) error {
+		tx.SetNote(metNote, []byte{1})
+		return nil
+	})
+}
+
 func errRevoked(name string) error {
 	return fmt.Errorf("the account %q is revoked; \"larchway user add\" issues a new one", name)
 }

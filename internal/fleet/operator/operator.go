@@ -21,6 +21,7 @@ type Operator struct {
 	identity *fleet.Identity
 	log      *logdb.DB // nil for a monitor
 	untold   bool
+	met      bool
 	service  bool              // the network has an accounts service
 	unlogged error             // why that lacks the folder's latest nodes, as on a full disk
 	ledger   *ledger.Ledger    // of the nodes
@@ -42,13 +43,16 @@ func New(a *authority.Authority) (*Operator, error) {
 		records = append(records, n.Record)
 	}
 	o := &Operator{identity: identity, log: a.DB(), unlogged: a.LogNodes(), untold: a.Untold(), ledger: ledger.New(a.PublicKey(), records)}
-	o.service = a.HasService()
+	o.service, o.met = a.HasService(), a.HasMetExits()
 	o.setNodes(a.Nodes())
 	return o, nil
 }
 
 // Untold is as the folder's was.
 func (o *Operator) Untold() bool { return o.untold }
+
+// HasMetExits is as the folder's was.
+func (o *Operator) HasMetExits() bool { return o.met }
 
 // HasService is as the folder's was.
 func (o *Operator) HasService() bool { return o.service }

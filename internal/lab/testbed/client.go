@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/lab/history"
@@ -62,7 +63,7 @@ func (b *Bed) DefineClient(ctx context.Context, flags ...string) (*Client, error
 // defineAccount issues an account on some terms, for a command that is to run on a host.
 func (b *Bed) defineAccount(ctx context.Context, role string, h *Host, terms ...string) (*Client, error) {
 	invite, err := b.Operate(ctx, append([]string{"user", "add", b.Net, "--name", h.Name}, terms...)...)
-	if err != nil {
+	if err != nil && !strings.Contains(err.Error(), "their links work, but no exit has been told") { // a fault may have all exits down
 		return nil, err
 	}
 	c := &Client{Node: b.newNode(role, h), EventsFile: filepath.Join(b.Dir, h.Name+".events.jsonl")}
