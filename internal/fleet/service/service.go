@@ -5,6 +5,7 @@
 // and whenever the database may have lost something, nothing is answered until more than half of the
 // exits have given what they have (follow.go). One exit is then in both groups, so nothing that was
 // confirmed is missing. What commands have changed is fetched before each batch (others.go).
+// quorum.go says what two databases may each do with the exits that they reach.
 // No session or quota waits for the service. See journal/accounts-service.md.
 package service
 
