@@ -20,6 +20,7 @@ type loneFleet struct {
 
 func (f *loneFleet) Exits() []fleet.NodeID          { return []fleet.NodeID{f.self} }
 func (f *loneFleet) Seized() []fleet.NodeID         { return nil }
+func (loneFleet) HoldOf(fleet.AccountID) uint32     { return 0 }
 func (f *loneFleet) ResetOf(fleet.AccountID) uint32 { return f.reset.Label() }
 
 func TestFrozenCountsAndResetKeepTheirMeaning(t *testing.T) {
