@@ -15,7 +15,7 @@ A tester showed all three on real processes; see [the bug](bugs/half-passed-for-
 `service/quorum.go` has it as pure functions of how many exits have answered. Its tests go through every pair of subsets of up to five exits.
 
 - A change that commutes needs half.
-- A fold needs a lease from more than half, for this very batch. Each of those exits has been read by then.
+- A fold needs a lease from more than half, for this very batch. Each of those exits has been read by then. So does a purge of expired accounts, which would revoke for good one that the other half has renewed.
 - With an odd number of exits, half is more than half, and nothing else is needed.
 - With an even number, only the database with the vote gives out names. It takes the vote under a lease from more than half, and has it once more than half have stored its claim. Every half then holds the claim, so the last holder learns of it with its next lease.
   The new holder has read an exit of every half, so it has all that the last one confirmed.
@@ -36,6 +36,7 @@ A change that is made while half of the exits are down is still on that half and
 ## Costs
 
 - With two databases and just half of the exits, the one without the vote sells nothing. If the holder is dead too, nobody does until an exit returns or is retired.
+- A purge waits while half of the exits are down, even with one database, since a command can renew an account at a single exit.
 - With two exits, a change waits for the slower. When one goes silent, the first change waits up to 3 s for it, as it did before only for the first exit.
 - Two databases that change accounts in turn pass the vote each time, which is one more commit and one more call to the exits.
 - An instance of release 0.5 knows of no vote. The rule holds once all are upgraded.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 
 	"larchway.example/larchway/internal/fleet/authority"
@@ -20,6 +21,8 @@ const (
 	// purgeRows bounds the room that the notes take.
 	purgeRows = 4096
 )
+
+var errMayBeRenewed = fmt.Errorf("%w: only half of the exits answer, so an account may have been renewed at the others", service.ErrUnavailable)
 
 type purge struct {
 	request *pastRequest // nil if it has no key
@@ -57,6 +60,9 @@ func (p *purge) revoke(r *authority.Registrar, some []match, isLast bool) error 
 	recent, err := p.recall(r)
 	if err != nil || p.done {
 		return err
+	}
+	if len(some) > 0 && !r.Level {
+		return errMayBeRenewed
 	}
 	for _, found := range some {
 		u, err := r.User(found.id)

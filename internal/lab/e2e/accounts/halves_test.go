@@ -129,3 +129,17 @@ func TestTheServiceRefillsExitsThatHaveAllLostTheirDisks(t *testing.T) {
 		return strings.Contains(list, "ada") && strings.Contains(list, "revoked")
 	})
 }
+
+func TestAPurgeRevokesNobodyWhomTheOtherHalfHasRenewed(t *testing.T) {
+	testkit.Long(t)
+	h := newHalves(t, func(r *rig) { r.ok("POST /api/user", shop.Fields{"username": "ada", "expire": 1e9}) })
+	h.at(0, func(r *rig) { r.ok("POST /api/user/ada/extend", shop.Fields{"seconds": 86400}) })
+	h.at(1, func(r *rig) {
+		r.ok("GET /api/user/ada", nil)
+		if status := r.once("DELETE", "/api/users/expired", ""); status != 503 {
+			t.Fatal("the purge got", status)
+		}
+	})
+	h.meet()
+	h.bots[1].expect(404, "DELETE /api/users/expired", nil)
+}
