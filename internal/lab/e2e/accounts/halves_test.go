@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/lab/shop"
@@ -132,7 +133,7 @@ func TestTheServiceRefillsExitsThatHaveAllLostTheirDisks(t *testing.T) {
 
 func TestAPurgeRevokesNobodyWhomTheOtherHalfHasRenewed(t *testing.T) {
 	testkit.Long(t)
-	h := newHalves(t, func(r *rig) { r.ok("POST /api/user", shop.Fields{"username": "ada", "expire": 1e9}) })
+	h := newHalves(t, func(r *rig) { r.ok("POST /api/user", shop.Fields{"username": "ada", "expire": time.Now().Unix() - 60}) })
 	h.at(0, func(r *rig) { r.ok("POST /api/user/ada/extend", shop.Fields{"seconds": 86400}) })
 	h.at(1, func(r *rig) {
 		r.ok("GET /api/user/ada", nil)
