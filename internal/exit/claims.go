@@ -35,7 +35,7 @@ func (t *olders) owner(id join.SessionID) (o *older, claimed bool) {
 func (x *Exit) passHello(u unreadHello, h *join.Hello) bool {
 	o, claimed := x.family.owner(h.Session)
 	if o != nil && !x.hasCopyFor(h) {
-		o.link.Offer(kindPackets, appendPackets(nil, trunk.Packet{Route: u.binding.route, Label: u.binding.network.Load(), Data: u.packet}))
+		o.link.OfferPackets(kindPackets, appendPackets(nil, trunk.Packet{Route: u.binding.route, Label: u.binding.network.Load(), Data: u.packet}))
 	}
 	return claimed
 }

@@ -325,7 +325,7 @@ func (t *olders) passData(w way, run []trunk.Packet) bool {
 	o := t.ways[w]
 	t.mu.RUnlock()
 	if o != nil {
-		o.link.Offer(kindPackets, appendPackets(nil, run...))
+		o.link.OfferPackets(kindPackets, appendPackets(nil, run...))
 	}
 	return o != nil
 }

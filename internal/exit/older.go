@@ -274,7 +274,7 @@ func (o *headOutbox) AddPlain(to trunk.Route, keys trunk.Sealer, number uint64, 
 
 func (o *headOutbox) Send() {
 	if len(o.frame) > 0 {
-		o.head.Offer(kindPackets, o.frame)
+		o.head.OfferPackets(kindPackets, o.frame)
 	}
 }
 

@@ -10,6 +10,9 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"larchway.example/larchway/internal/sys/udpio"
+	"larchway.example/larchway/internal/sys/uptime"
 )
 
 // A Kind says what a frame is for. Unknown kinds are skipped. Those below
@@ -77,7 +80,7 @@ func Unwrap(frame []byte) (label string, kind Kind, body []byte, err error) {
 
 // Send queues a frame. It does not keep body.
 func (l *Link) Send(kind Kind, body []byte) {
-	if !l.queue(kind, body, maxBacklog) {
+	if !l.queue(kind, body, maxBacklog, 0) {
 		l.conn.Close()
 	}
 }
@@ -91,11 +94,18 @@ func (l *Link) SendJSON(kind Kind, v any) {
 	l.Send(kind, body)
 }
 
-// Offer is Send for packets, which are dropped if the other process is behind.
-func (l *Link) Offer(kind Kind, body []byte) { l.queue(kind, body, packetBacklog) }
+// Offer is Send for a frame that is dropped if the other process is behind.
+func (l *Link) Offer(kind Kind, body []byte) { l.queue(kind, body, packetBacklog, 0) }
 
-// queue reports false if the backlog is beyond limit.
-func (l *Link) queue(kind Kind, body []byte, limit int) bool {
+// OfferPackets is Offer for users' packets. As in a socket, they are dropped too once they have waited for udpio.StaleAfter.
+func (l *Link) OfferPackets(kind Kind, body []byte) { l.queue(kind, body, packetBacklog, uptime.Now()) }
+
+func appendFrame(dst []byte, kind Kind, body []byte) []byte {
+	return append(binary.BigEndian.AppendUint32(append(dst, byte(kind)), uint32(len(body))), body...)
+}
+
+// queue reports false if the backlog is beyond limit. sentAt is zero for a frame that keeps.
+func (l *Link) queue(kind Kind, body []byte, limit int, sentAt time.Duration) bool {
 	if l.label != nil {
 		kind, body = l.outer, slices.Concat(l.label, []byte{byte(kind)}, body)
 	}
@@ -104,10 +114,16 @@ func (l *Link) queue(kind Kind, body []byte, limit int) bool {
 	if len(l.out) > limit {
 		return false
 	}
-	if !l.closing {
-		l.out = append(binary.BigEndian.AppendUint32(append(l.out, byte(kind)), uint32(len(body))), body...)
-		l.wakeWriter()
+	if l.closing {
+		return true
 	}
+	if sentAt != 0 {
+		var stamp [8]byte
+		binary.BigEndian.PutUint64(stamp[:], uint64(sentAt))
+		l.out = appendFrame(l.out, kindSentAt, stamp[:])
+	}
+	l.out = appendFrame(l.out, kind, body)
+	l.wakeWriter()
 	return true
 }
 
@@ -148,8 +164,21 @@ func (l *Link) Close() {
 	<-l.written
 }
 
-// read returns the next frame, whose body lasts until the next call.
+// read returns the next frame that is not stale, whose body lasts until the next call.
 func (l *Link) read() (Kind, []byte, error) {
+	for {
+		kind, body, err := l.readFrame()
+		if err != nil || kind != kindSentAt || len(body) != 8 {
+			return kind, body, err
+		}
+		sentAt := time.Duration(binary.BigEndian.Uint64(body))
+		if kind, body, err = l.readFrame(); err != nil || uptime.Now()-sentAt <= udpio.StaleAfter {
+			return kind, body, err
+		}
+	}
+}
+
+func (l *Link) readFrame() (Kind, []byte, error) {
 	var header [frameHeader]byte
 	if _, err := io.ReadFull(l.in, header[:]); err != nil {
 		return 0, nil, err

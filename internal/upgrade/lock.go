@@ -16,6 +16,32 @@ import (
 // lockWait outlasts a process that has been killed and is not yet gone.
 const lockWait = time.Second
 
+// laterLock is a file on which each of a node's processes but the first has a shared lock.
+const laterLock = "lock.later"
+
+// lockAsLater is for a successor. The lock lasts until its process ends, unless it is closed.
+// It does without one on a full disk.
+func lockAsLater(dir string) *flock.Flock {
+	lock := flock.New(filepath.Join(dir, laterLock))
+	_, _ = lock.TryRLock()
+	return lock
+}
+
+// awaitLater waits for the later processes of an earlier run, whose first has been killed. They
+// have the node's ports until they end, and meanwhile store what this run must read.
+func awaitLater(ctx context.Context, dir string) error {
+	lock := flock.New(filepath.Join(dir, laterLock))
+	defer lock.Close()
+	locked, err := statefile.Lock(ctx, lock, hurryTime+2*lockWait)
+	switch {
+	case !locked && err == nil:
+		return fmt.Errorf("a process of an earlier run still uses the state folder %s, and may be paused", dir)
+	case errors.Is(err, context.Canceled):
+		return fmt.Errorf("stopped while waiting for the state folder %s", dir)
+	}
+	return nil
+}
+
 // lockFolder keeps any other node out of the state folder. A node's first process
 // holds the lock, since that one stays until the last has ended.
 func lockFolder(ctx context.Context, dir string) (unlock func(), err error) {
@@ -39,6 +65,10 @@ func lockFolder(ctx context.Context, dir string) (unlock func(), err error) {
 			unlock()
 			return nil, fmt.Errorf("stopped while waiting for the state folder %s", dir)
 		}
+	}
+	if err := awaitLater(ctx, dir); err != nil {
+		unlock()
+		return nil, err
 	}
 	return unlock, nil
 }

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"larchway.example/larchway/internal/base/testkit"
 )
@@ -42,5 +43,25 @@ func TestALockFileThatCannotBeOpenedLetsOnlyOneNodeIn(t *testing.T) {
 	defer testkit.Must(lockFolder(t.Context(), dir))()
 	if _, err := lockFolder(t.Context(), dir); err == nil {
 		t.Error("a second node has the folder")
+	}
+}
+
+func TestARestartWaitsForTheLaterProcessesOfTheRunBefore(t *testing.T) {
+	dir := t.TempDir()
+	later, ended := lockAsLater(dir), make(chan struct{})
+	time.AfterFunc(200*time.Millisecond, func() {
+		close(ended)
+		later.Close()
+	})
+	err := Run(t.Context(), Config{StateDir: dir}, func(context.Context, *Process) error {
+		select {
+		case <-ended:
+		default:
+			t.Error("the node started while another process had its ports")
+		}
+		return nil
+	})
+	if err != nil {
+		t.Error(err)
 	}
 }

@@ -29,6 +29,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/gofrs/flock"
+
 	"larchway.example/larchway/internal/upgrade/sockets"
 )
 
@@ -46,6 +48,7 @@ const (
 	kindRejoin                  // head to older: there is a new head
 	kindMoved                   // older to the old head, last: it has told the new one
 	kindFinish                  // head to older: drain
+	kindSentAt                  // either way: when the next frame, which has packets, was sent, by uptime.Now (8)
 )
 
 const (
@@ -106,6 +109,7 @@ type Process struct {
 	postponed   []func() // until then
 	note        []byte   // from the predecessor, and then for a successor
 	lifeline    lifeline
+	later       *flock.Flock      // kept from the collector, which would close it
 	control     *net.UnixListener // nil if it could not be made
 
 	upgrading sync.Mutex // held for an upgrade
@@ -136,6 +140,8 @@ func Run(ctx context.Context, cfg Config, run func(context.Context, *Process) er
 		if unlock, err = lockFolder(ctx, cfg.StateDir); err == nil {
 			defer unlock()
 		}
+	} else if err == nil {
+		p.later = lockAsLater(cfg.StateDir)
 	}
 	if err == nil {
 		err = run(p.ctx, p)

@@ -187,7 +187,7 @@ func (g *guests) send(batch []carrier.Envelope) {
 	}
 	g.mu.RUnlock()
 	for h, frame := range frames {
-		h.link.Offer(kindMessages, frame)
+		h.link.OfferPackets(kindMessages, frame)
 	}
 }
 
@@ -196,7 +196,7 @@ func (g *guests) divert(p udpio.Packet) bool {
 	h := g.callers[p.From]
 	g.mu.RUnlock()
 	if h != nil {
-		h.link.Offer(kindDatagram, appendDatagram(nil, p))
+		h.link.OfferPackets(kindDatagram, appendDatagram(nil, p))
 	}
 	return h != nil
 }

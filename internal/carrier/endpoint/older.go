@@ -91,7 +91,7 @@ func (j *junction) Received(batch []carrier.Envelope) {
 	for _, e := range batch {
 		frame = appendEnvelope(frame, e)
 	}
-	head.Offer(kindMessages, frame)
+	head.OfferPackets(kindMessages, frame)
 }
 
 // Follow leaves to a new head all that can move, and sends the rest through it.
