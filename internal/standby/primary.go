@@ -20,6 +20,10 @@ type Peer struct {
 	Unreached bool
 }
 
+// maxGone streams may end while a record is unanswered. Beyond that the copy starts afresh,
+// or the next record would be too long for the link, and would end each new one.
+const maxGone = 1 << 15
+
 // feed is the primary's side of the copy. One record is in flight at a time,
 // so whatever happens meanwhile is batched into the next.
 type feed struct {
@@ -249,6 +253,9 @@ func (l *Ledger) Poll(now Time) (to uint16, m Message, ok bool) {
 		return 0, m, false
 	}
 	l.move()
+	if len(f.gone) > maxGone {
+		l.beginGeneration(f.standby)
+	}
 	if f.fenceDue {
 		f.fenceDue = false
 		return f.deposed.ID, l.Fence(), true

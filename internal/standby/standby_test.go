@@ -368,3 +368,25 @@ func FuzzMessage(f *testing.F) {
 		w.deliver(envelope{0, 1, m})
 	})
 }
+
+func TestStreamsThatEndWhileARecordIsUnansweredMakeNoRecordTooLong(t *testing.T) {
+	w := protected(t)
+	l := &w.exits[0]
+	l.Progress(upTo(200))
+	w.poll()
+	for stream := range uint64(4 * maxGone) {
+		l.Progress(join.Final{Stream: 2 + stream})
+		l.Forget(2 + stream)
+	}
+	for len(w.flight) > 0 {
+		e := w.flight[0]
+		if len(e.m.Gone) > maxGone {
+			t.Fatalf("a record names %d streams that have gone", len(e.m.Gone))
+		}
+		w.flight = w.flight[1:]
+		w.deliver(e)
+		w.poll()
+	}
+	l.Echo(l.Announcement().Generation)
+	w.confirms(0, upTo(200))
+}
