@@ -26,26 +26,25 @@ type advance struct {
 }
 
 // advanceLocked gives an idle port to an account that has spent its allowance, if there are many.
-func (ps *ports) advanceLocked(now time.Time, account fleet.AccountID, from netip.Addr, to netip.AddrPort) *port {
+func (ps *ports) advanceLocked(now time.Time, account fleet.AccountID, from netip.Addr, to netip.AddrPort) (p *port, err error) {
 	q := &ps.queue
 	a := q.advances[account]
 	if a == nil {
 		a = new(advance)
 	}
-	var p *port
 	way := way{from, classOf(to)}
 	if ps.affordsLocked(a.size+1, q.advanced+1, from) && ps.restedLocked(now, way) > leftRested {
-		p = ps.bindLocked(now, from, to, &q.reserved)
+		p, err = ps.bindLocked(now, from, to, &q.reserved)
 	}
 	if p == nil {
 		ps.quota.Dropped(account)
-		return nil
+		return nil, err
 	}
 	ps.quota.Charge(account, 1)
 	a.size, a.from, q.advances[account] = a.size+1, from, a
 	p.advance, q.advanced = a, q.advanced+1
 	q.rested[way]--
-	return p
+	return p, nil
 }
 
 // affordsLocked reports whether one account may have an advance of a size while all have a

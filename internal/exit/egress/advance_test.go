@@ -194,7 +194,7 @@ func TestAFlowThatNeedsAnAdvanceWaitsForTheNextRecord(t *testing.T) {
 	for ps.fresh.Allow(0, 1, freshGap, freshBurst) {
 	}
 	ps.withheld.add(ps.queue.reserved...)
-	if _, coming := ps.open(c.now, User{Account: 1}, loopback.Source, somePeer(popular)); !coming {
+	if _, grant := ps.open(c.now, User{Account: 1}, loopback.Source, somePeer(popular)); grant != delayed {
 		t.Error("its datagram is dropped, though only the reserved ports are unusable")
 	}
 }

@@ -1,6 +1,9 @@
 package egress
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // An older process keeps the ports that it has reserved, and gets more only from the
 // head. It goes on telling the head which those are, so that the head never hands one out, and
@@ -8,6 +11,9 @@ import "slices"
 
 // maxLoan lasts an older process until it next asks, however busy its users are.
 const maxLoan = 512
+
+// loanPatience is how long an older process asks for a loan in vain before it takes the ports for used up.
+const loanPatience = 2 * time.Second
 
 // Lend waits for the disk now, so that Yield need not. The file of ports is
 // not written again until Reclaim, and meanwhile the keepers alone take new records.
@@ -33,7 +39,7 @@ func (e *Egress) Yield() {
 	ps := e.ports
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	ps.yielded, ps.file.yielded = true, true
+	ps.yielded, ps.file.yielded, ps.lentAt = true, true, ps.now()
 }
 
 // Unsettled returns the ports that are reserved, in use or watched.
@@ -65,6 +71,9 @@ func (e *Egress) WantsPorts() bool {
 	e.ports.mu.Lock()
 	defer e.ports.mu.Unlock()
 	q := &e.ports.queue
+	if len(q.reserved) > 0 {
+		e.ports.lentAt = e.ports.now()
+	}
 	return len(q.reserved) < min(q.fullBlock()/4, maxLoan)
 }
 
@@ -91,7 +100,7 @@ func (e *Egress) RestPorts(rests Rests) {
 	defer ps.mu.Unlock()
 	now := ps.now()
 	for p, told := range rests {
-		ps.past[p] = toldHistory(now, told)
+		ps.past[p], ps.lentAt = toldHistory(now, told), now
 	}
 }
 

@@ -100,9 +100,9 @@ func expectThirtyFlowsASecond(t *testing.T, e *Egress) {
 	for n := range 30 * 195 {
 		var p *port
 		testkit.Eventually(t, "a record of ports", func() bool {
-			var coming bool
-			p, coming = e.ports.open(e.ports.began.Add(time.Duration(n)*time.Second/30), User{Account: 1}, netip.IPv4Unspecified(), somePeer(2000))
-			return !coming
+			var g grant
+			p, g = e.ports.open(e.ports.began.Add(time.Duration(n)*time.Second/30), User{Account: 1}, netip.IPv4Unspecified(), somePeer(2000))
+			return g != delayed
 		})
 		if p == nil && n < fewest {
 			t.Fatalf("the account got only %d flows", n)

@@ -100,9 +100,9 @@ func somePeer(n uint16) netip.AddrPort { return netip.AddrPortFrom(netip.IPv4Uns
 func openPort(t *testing.T, e *Egress, now time.Time, account fleet.AccountID, peer uint16) *port {
 	t.Helper()
 	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
-		if p, coming := e.ports.open(now, User{Account: account}, netip.MustParseAddr("127.0.0.1"), somePeer(peer)); p != nil {
+		if p, grant := e.ports.open(now, User{Account: account}, netip.MustParseAddr("127.0.0.1"), somePeer(peer)); p != nil {
 			return p
-		} else if !coming {
+		} else if grant != delayed {
 			break
 		}
 	}

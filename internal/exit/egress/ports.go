@@ -115,6 +115,8 @@ type ports struct {
 	justClosed [2][]*port
 	// claimed holds likewise those that an older process has called its own.
 	claimed [2]portSet
+	// lentAt is when an older process last saw that it had ports, or was lent some.
+	lentAt time.Time
 }
 
 func newPorts(limit int, r portRange, secret seal.Secret, bind func(netip.AddrPort) (*udpSocket, error), watching func(int)) *ports {
@@ -127,55 +129,76 @@ func newPorts(limit int, r portRange, secret seal.Secret, bind func(netip.AddrPo
 	return ps
 }
 
-// open returns a port on the address from, which may be used to send to a peer, or nil.
-// In that case, coming says that there will be one as soon as a record is stored.
-func (ps *ports) open(now time.Time, user User, from netip.Addr, to netip.AddrPort) (p *port, coming bool) {
+// A grant is the answer to a flow that asks for a port.
+type grant uint8
+
+const (
+	granted     grant = iota
+	delayed           // there will be one in moments, when a record is stored or a loan comes
+	throttled         // the account asks too fast, and may ask again in moments
+	refused           // the exit, or the account's share of it, has none
+	unavailable       // the machine cannot send from that address at all, as when it has no IPv6
+)
+
+func (g grant) isWait() bool { return g == delayed || g == throttled }
+
+// open returns a port on the address from, which may be used to send to a peer, or else why there is none.
+func (ps *ports) open(now time.Time, user User, from netip.Addr, to netip.AddrPort) (*port, grant) {
 	if !ps.opens.Allow(now.Sub(ps.began), user.Account, openGap, openBurst) {
 		ps.quota.Dropped(user.Account)
-		return nil, false
+		return nil, throttled
 	}
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	p, spent := ps.freshLocked(now, user.Account, from, to)
+	p, spent, err := ps.freshLocked(now, user.Account, from, to)
 	if p == nil && !ps.comingLocked() {
 		p = ps.reuseLocked(now, user, from, to)
 	}
 	if p == nil && spent {
-		p = ps.advanceLocked(now, user.Account, from, to)
+		p, err = ps.advanceLocked(now, user.Account, from, to)
 	}
-	if p != nil {
+	switch {
+	case p != nil:
 		p.user = user
-	} else if ps.comingLocked() {
+		return p, granted
+	case errors.Is(err, sockerr.FamilyNotSupported), errors.Is(err, sockerr.AddrNotAvailable):
+		return nil, unavailable
+	case ps.comingLocked():
+		ps.opens.Refund(user.Account, openGap) // it made no system call, and will ask again
 		ps.want()
-		return nil, true
+		return nil, delayed
+	case ps.yielded && len(ps.queue.reserved) == 0 && now.Sub(ps.lentAt) < loanPatience:
+		return nil, delayed
 	}
-	return p, false
+	return nil, refused
 }
 
 // freshLocked gives an account a settled port, if it is within its share. spent says that it is,
 // but has used up its allowance of idle ports.
-func (ps *ports) freshLocked(now time.Time, account fleet.AccountID, from netip.Addr, to netip.AddrPort) (p *port, spent bool) {
+func (ps *ports) freshLocked(now time.Time, account fleet.AccountID, from netip.Addr, to netip.AddrPort) (p *port, spent bool, err error) {
 	if ps.comingLocked() || !ps.quota.Take(account, 1) {
-		return nil, false
+		return nil, false, nil
 	}
 	if a := ps.queue.advances[account]; a != nil {
-		if p, spent = ps.bindLocked(now, from, to, &a.kept), true; p != nil {
+		spent = true
+		if p, err = ps.bindLocked(now, from, to, &a.kept); p != nil {
 			p.advance = a
 		}
 	} else if !ps.fresh.Allow(now.Sub(ps.began), account, freshGap, freshBurst) {
 		spent = true
-	} else if p = ps.bindLocked(now, from, to, &ps.queue.reserved); p == nil {
+	} else if p, err = ps.bindLocked(now, from, to, &ps.queue.reserved); p == nil {
 		ps.fresh.Refund(account, freshGap)
 		ps.quota.Dropped(account)
 	}
 	if p == nil {
 		ps.quota.Release(account, 1)
 	}
-	return p, spent
+	return p, spent, err
 }
 
 // bindLocked opens the next port that is to be had from a list, of those reserved or kept.
-func (ps *ports) bindLocked(now time.Time, from netip.Addr, to netip.AddrPort, among *[]uint16) *port {
+// If there is none, it returns an error only if no port would have done.
+func (ps *ports) bindLocked(now time.Time, from netip.Addr, to netip.AddrPort, among *[]uint16) (*port, error) {
 	defer ps.topUpLocked()
 	q, peer := &ps.queue, setOf(to)
 	isNew := func(p uint16) bool { return !new(ps.past[p].former).has(peer) }
@@ -197,16 +220,16 @@ func (ps *ports) bindLocked(now time.Time, from netip.Addr, to netip.AddrPort, a
 			p := &port{udpSocket: socket, history: ps.past[number].at(now)}
 			// A sharer may have used the port before it knew of this exit.
 			p.forgetful = p.forgetful || ps.forgotten.has(number) || len(sharers) > 0
-			return p
+			return p, nil
 		}
-		if !errors.Is(err, sockerr.AddrInUse) { // then no other port would do better
+		if !errors.Is(err, sockerr.AddrInUse) {
 			*among = append(*among, number)
-			break
+			return nil, err
 		}
 		q.idle = append(q.idle, number)
 		tries--
 	}
-	return nil
+	return nil, nil
 }
 
 // UsedPorts reports whether any port may have had a peer, in this process or an earlier one.

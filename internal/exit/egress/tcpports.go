@@ -16,6 +16,8 @@ const (
 	ownPorts = 32
 	// timeWait is how long Linux keeps the port of a connection that it was the first to end.
 	timeWait = time.Minute
+	// Beyond ownPorts, an account may have so many times as many as it leaves of the ports that are quick to find.
+	extraFactor = 3
 )
 
 var errNoPort = errors.New("the account has its share of the ports to that destination")
@@ -24,14 +26,16 @@ var errNoPort = errors.New("the account has its share of the ports to that desti
 // their own, and Linux's search for one takes milliseconds once half are in use.
 // So a few accounts could shut everybody out of a popular site, and take every core.
 type tcpPorts struct {
-	// extra counts what accounts have open beyond ownPorts, at all destinations together.
+	// extra counts what accounts have open beyond ownPorts, at all destinations together. It is only for the operator.
 	extra *share.Quota[fleet.AccountID]
 	// Of perDestination ports, open or in TIME-WAIT, an account may take no more than it leaves.
 	perDestination int
+	// quick is how many can be open to one destination before the search is slow.
+	quick int
 
 	mu      sync.Mutex
 	held    map[portClaim]heldPorts
-	taken   map[netip.AddrPort]int
+	taken   map[netip.AddrPort]heldPorts
 	waiting ring.Queue[waitingPort] // oldest first
 }
 
@@ -42,6 +46,18 @@ type portClaim struct {
 
 type heldPorts struct{ open, waiting int }
 
+func (h heldPorts) all() int { return h.open + h.waiting }
+
+// addPorts adds to one of a map's counts, which has none that is zero.
+func addPorts[K comparable](counts map[K]heldPorts, key K, more heldPorts) {
+	h := counts[key]
+	h.open, h.waiting = h.open+more.open, h.waiting+more.waiting
+	counts[key] = h
+	if h == (heldPorts{}) {
+		delete(counts, key)
+	}
+}
+
 type waitingPort struct {
 	portClaim
 	until time.Time
@@ -50,8 +66,8 @@ type waitingPort struct {
 // newTCPPorts leaves some of the range to the machine's other programs.
 func newTCPPorts(ports int) *tcpPorts {
 	return &tcpPorts{
-		extra: share.NewQuota[fleet.AccountID]("TCP ports", int64(ports/4)), perDestination: ports * 7 / 8,
-		held: map[portClaim]heldPorts{}, taken: map[netip.AddrPort]int{},
+		extra: share.NewQuota[fleet.AccountID]("TCP ports", int64(ports)), perDestination: ports * 7 / 8, quick: ports / 2,
+		held: map[portClaim]heldPorts{}, taken: map[netip.AddrPort]heldPorts{},
 	}
 }
 
@@ -59,14 +75,13 @@ func newTCPPorts(ports int) *tcpPorts {
 func (p *tcpPorts) take(c portClaim) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	h := p.held[c]
-	if h.open+h.waiting >= p.perDestination-p.taken[c.to] {
+	own, taken := p.held[c], p.taken[c.to]
+	slowsOthers := own.open >= ownPorts && own.open-ownPorts >= extraFactor*(p.quick-taken.open)
+	if slowsOthers || own.all() >= p.perDestination-taken.all() {
 		p.extra.Dropped(c.account)
 		return false
-	} else if h.open >= ownPorts && !p.extra.Take(c.account, 1) {
-		return false
 	}
-	p.addLocked(c, heldPorts{open: 1})
+	p.chargeLocked(c)
 	return true
 }
 
@@ -74,6 +89,10 @@ func (p *tcpPorts) take(c portClaim) bool {
 func (p *tcpPorts) charge(c portClaim) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.chargeLocked(c)
+}
+
+func (p *tcpPorts) chargeLocked(c portClaim) {
 	if p.held[c].open >= ownPorts {
 		p.extra.Charge(c.account, 1)
 	}
@@ -107,14 +126,6 @@ func (p *tcpPorts) expire(now time.Time) {
 }
 
 func (p *tcpPorts) addLocked(c portClaim, more heldPorts) {
-	h := p.held[c]
-	h.open, h.waiting = h.open+more.open, h.waiting+more.waiting
-	p.held[c] = h
-	if h == (heldPorts{}) {
-		delete(p.held, c)
-	}
-	p.taken[c.to] += more.open + more.waiting
-	if p.taken[c.to] == 0 {
-		delete(p.taken, c.to)
-	}
+	addPorts(p.held, c, more)
+	addPorts(p.taken, c.to, more)
 }

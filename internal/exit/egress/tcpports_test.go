@@ -5,7 +5,6 @@ import (
 	"net/netip"
 	"testing"
 
-	"larchway.example/larchway/internal/base/share"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/session"
 )
@@ -13,7 +12,7 @@ import (
 func TestAnAccountLeavesPortsToADestination(t *testing.T) {
 	const limit, hog, other = 8, 1, 2
 	e, popular, elsewhere := New(loopback), listenTCP(t), listenTCP(t)
-	e.tcpPorts.extra = share.NewQuota[fleet.AccountID]("TCP ports", limit)
+	e.tcpPorts.quick = ownPorts + limit
 	var open []*fakeTunnel
 	dial := func(account fleet.AccountID) *fakeTunnel {
 		return (&fakeTunnel{t: t, dials: Dials{Account: account}}).connect(e, tcpAddr(popular))
@@ -28,11 +27,11 @@ func TestAnAccountLeavesPortsToADestination(t *testing.T) {
 		}
 	}
 
-	admit(hog, ownPorts+limit/2)
+	admit(hog, ownPorts+limit*3/4)
 	if got := dial(hog).outcome(); got.reason != session.ReasonBusy {
 		t.Errorf("beyond its share, an account's dial ended in %+v", got)
 	}
-	admit(other, ownPorts+1)
+	admit(other, ownPorts)
 	open = append(open, (&fakeTunnel{t: t, dials: Dials{Account: hog}}).connect(e, tcpAddr(elsewhere)))
 	accept(t, elsewhere)
 	admit(hog, 0)
@@ -85,5 +84,23 @@ func TestPortsInTimeWaitCountAgainstTheirAccount(t *testing.T) {
 	}
 	if stopClock(e)(timeWait); !visit(1).clean {
 		t.Error("the ports did not come back")
+	}
+}
+
+func TestAnAccountLacksPortsOnlyWhereTheyAreScarce(t *testing.T) {
+	const ports = 28_232
+	p := newTCPPorts(ports)
+	takeAll := func(account fleet.AccountID, site uint16) (n int) {
+		for p.take(portClaim{account, somePeer(site)}) {
+			n++
+		}
+		return n
+	}
+	first, elsewhere, second := takeAll(1, 443), takeAll(1, 444), takeAll(2, 443)
+	if first < 10_500 || elsewhere != first {
+		t.Errorf("an account got %d connections to one site, and then %d to another", first, elsewhere)
+	}
+	if second < 2000 || first+second > ports/2 {
+		t.Errorf("beside those %d, another account got %d, and the search for a port is slow from %d", first, second, ports/2)
 	}
 }

@@ -65,7 +65,7 @@ type Flow struct {
 	cancel context.CancelFunc
 
 	mappings []*mapping // oldest first
-	asked    bool       // for a port, or in vain for a look-up, at any time
+	unpaid   bool       // its last look-up was refused
 	lack4    lack
 	lack6    lack
 	names    []*name
@@ -75,10 +75,10 @@ type Flow struct {
 	heldSize int
 }
 
-// A lack is a flow's last failure to get a port of one address family.
+// A lack is how a flow last fared when it asked for a port of one address family.
 type lack struct {
-	retryAt  session.Time
-	awaiting bool // the port is being reserved
+	grant   grant
+	retryAt session.Time
 }
 
 func (f *Flow) lackFor(to netip.AddrPort) *lack {
@@ -128,10 +128,18 @@ func (f *Flow) Send(now session.Time, to dest.Addr, p []byte) {
 	}
 }
 
-// Refused reports whether the flow has asked for a socket, and has no port, nor any on its way.
+// Refused reports whether the exit has had no room for the flow, which has no port, nor any on its way.
 func (f *Flow) Refused() bool {
-	coming := f.lack4.awaiting || f.lack6.awaiting || f.waiting > 0
-	return f.asked && len(f.mappings) == 0 && !coming
+	coming := f.got(delayed) || f.got(throttled) || f.waiting > 0
+	return (f.got(refused) || f.unpaid) && len(f.mappings) == 0 && !coming
+}
+
+// got reports whether that was the last answer in either address family.
+func (f *Flow) got(g grant) bool { return f.lack4.grant == g || f.lack6.grant == g }
+
+// Portless reports whether the flow has been refused a port, or lacks one because its account asks too fast.
+func (f *Flow) Portless() bool {
+	return f.Refused() || len(f.mappings) == 0 && f.got(throttled)
 }
 
 // Serve sends what waited for a look-up, and delivers replies. It returns when it
@@ -164,7 +172,7 @@ func (f *Flow) send(now session.Time, d datagram) {
 	if f.holds(d.to) && now >= f.lackFor(d.to).retryAt {
 		f.sendHeld(now)
 	}
-	if waits := f.holds(d.to) || !f.write(now, d) && f.lackFor(d.to).awaiting; waits && f.heldSize < maxHeld {
+	if waits := f.holds(d.to) || !f.write(now, d) && f.lackFor(d.to).grant.isWait(); waits && f.heldSize < maxHeld {
 		d.p = bytes.Clone(d.p)
 		f.held, f.heldSize = append(f.held, d), f.heldSize+len(d.p)+queueOverhead
 		f.owner.Wake() // for the timer
@@ -244,12 +252,14 @@ func (f *Flow) mappingFor(now session.Time, to netip.AddrPort, as dest.Addr) *ma
 		}
 	}
 	lack := f.lackFor(to)
-	f.asked = true
-	if now < lack.retryAt || !f.owner.Reserve() {
+	if now < lack.retryAt {
+		return nil
+	} else if !f.owner.Reserve() {
+		lack.grant = refused
 		return nil
 	}
-	p, coming := f.egress.ports.open(f.egress.ports.now(), f.owner.User(), from, to)
-	lack.awaiting = coming
+	p, grant := f.egress.ports.open(f.egress.ports.now(), f.owner.User(), from, to)
+	lack.grant = grant
 	if p == nil {
 		f.owner.Release()
 		lack.retryAt = now + portRetry

@@ -159,8 +159,8 @@ func (f *Flow) recall(now session.Time, n *name) bool {
 
 // lookUp reports whether it has begun to find the address of n that comes after those searched.
 func (f *Flow) lookUp(n *name, searched []netip.AddrPort) bool {
-	if !f.owner.Reserve() {
-		f.asked = true
+	f.unpaid = !f.owner.Reserve()
+	if f.unpaid {
 		return false
 	}
 	answer, account := new(atomic.Pointer[choice]), f.owner.User().Account
