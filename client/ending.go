@@ -264,7 +264,7 @@ func (c *Conn) resetLocked(e *session.ResetError) {
 	if c.ended {
 		return
 	}
-	if e.Reason == session.ReasonBusy && c.user != 0 { // whoever runs a shared Client does not see its users' errors
+	if e.Reason == session.ReasonBusy {
 		c.client.connPlaces.refusedByExit = time.Now()
 	}
 	c.reset = c.publicError(e)
