@@ -2,6 +2,7 @@ package exit
 
 import (
 	"larchway.example/larchway/internal/exit/accounts"
+	"larchway.example/larchway/internal/exit/admission"
 	"larchway.example/larchway/internal/session"
 )
 
@@ -9,16 +10,22 @@ import (
 
 func (s *live) holder() accounts.Holder { return accounts.Holder(s.account.ID) }
 
-// admitsSocket reports whether the session may have one more stream or flow,
-// when it has so many of that kind.
+// admitsSocket reports whether the session may have one more stream or flow, when it
+// has so many of that kind. If it is refused, or soon will be, it is asked to move.
 func (s *live) admitsSocket(has int) bool {
-	sockets := s.exit.accounts.Sockets
-	ok := s.exit.memory.admitsSocket(max(has, int(sockets.Held(s.holder()))))
-	if !ok {
+	m, sockets, now := s.exit.memory, s.exit.accounts.Sockets, s.exit.now()
+	has = max(has, int(sockets.Held(s.holder())))
+	if !m.admitsSocket(has) || s.isNewcomer(now) && m.pressure() >= admission.Newcomers {
 		largest, _ := sockets.Largest()
 		sockets.Dropped(largest)
+		s.crowdOut(now)
+		return false
 	}
-	return ok
+	s.settle()
+	if m.nearsLimit(has) {
+		s.crowdOut(now)
+	}
+	return true
 }
 
 func (s *live) countOpen(now session.Time) { s.exit.accounts.CountOpen(now, s.use) }

@@ -21,7 +21,7 @@ const holdSlack = 10 * time.Second
 const firstPacketWait = 3 * time.Second
 
 // judge answers a Hello.
-func (x *Exit) judge(r *join.Request, overloaded bool) (join.Welcome, fleet.Account) {
+func (x *Exit) judge(r *join.Request) (join.Welcome, fleet.Account) {
 	if r.Inquiry {
 		return join.Welcome{Verdict: join.Answer}, fleet.Account{}
 	}
@@ -73,7 +73,7 @@ func (x *Exit) judge(r *join.Request, overloaded bool) (join.Welcome, fleet.Acco
 			e.ledger.Annul(now, uint64(account.ID), h)
 		}
 	case join.Accepted:
-		if refusal, refused := x.refuse(e, h, account, overloaded); refused {
+		if refusal, refused := x.refuse(e, h, account); refused {
 			w = refusal
 		}
 		if w.Verdict == join.Refused && seatInDoubt {
@@ -146,24 +146,22 @@ func (x *Exit) offerTakeover(now session.Time, e *entry, ask *join.Hello, accoun
 	h := *ask
 	h.Intent = join.Takeover
 	offer := e.ledger.Judge(now, x.self, uint64(account.ID), &h)
-	if _, refused := x.refuse(e, &h, account, false); offer.Verdict == join.Accepted && !refused {
+	if _, refused := x.refuse(e, &h, account); offer.Verdict == join.Accepted && !refused {
 		*ask, w.Verdict, w.Ticket, w.Finals = h, offer.Verdict, offer.Ticket, offer.Finals
 	}
 }
 
 // refuse gives the exit's own reasons for not accepting a Hello that is in order.
-func (x *Exit) refuse(e *entry, h *join.Hello, account fleet.Account, overloaded bool) (join.Welcome, bool) {
+func (x *Exit) refuse(e *entry, h *join.Hello, account fleet.Account) (join.Welcome, bool) {
 	load := x.admissionLoad()
 	switch {
-	case overloaded:
-		return x.gate.RetryAfter(2 * time.Second), true
 	case !e.ledger.Opens(h):
 		return join.Welcome{}, false
 	case !load.CatchingUp && e.live == nil && x.shutOut(account, e.isNew(h)):
 		x.accounts.Sessions.Dropped(accounts.Holder(account.ID))
 		return atLimit(account), true
 	}
-	greedy := h.Intent == join.Start && e.isNew(h) && load.Err() == nil && x.accounts.Greedy(account, load.Capacity)
+	greedy := h.Intent == join.Start && e.isNew(h) && load.Err() == nil && x.accounts.Greedy(x.now(), account, load.Capacity)
 	if greedy {
 		x.accounts.Sessions.Dropped(accounts.Holder(account.ID))
 	}
@@ -174,12 +172,16 @@ func (x *Exit) admissionLoad() admission.Load {
 	return admission.Load{
 		Draining: x.draining(), CatchingUp: !x.env.Fleet.Ready(), Pressure: x.memory.pressure(),
 		Sessions: x.stats.sessions.Load(), Capacity: x.capacity(), Strained: x.strained(), Saturated: x.saturated(),
-		Faltered: int64(x.now()) < x.overload.falteredTo.Load(),
+		Faltered: int64(x.now()) < x.overload.falteredTo.Load(), Passing: x.passing.Load(),
 	}
 }
 
 // Health returns nil if the exit has room for a new session, and else the reason.
-func (x *Exit) Health() error { return x.admissionLoad().Err() }
+func (x *Exit) Health() error {
+	load := x.admissionLoad()
+	load.Draining = x.stopping()
+	return load.Err()
+}
 
 // isNew reports whether h would open a session that the exit has no duty to serve.
 func (e *entry) isNew(h *join.Hello) bool {
@@ -195,6 +197,8 @@ func (x *Exit) hasRoom(now session.Time, e *entry, o *offer) bool {
 		return true
 	case x.shutOut(o.account, e.isNew(&o.hello)):
 		return false
+	case !e.isNew(&o.hello):
+		return x.memory.pressure() < admission.Takeovers || x.passing.Load() < 2*admission.MostPassing(x.capacity())
 	}
-	return !e.isNew(&o.hello) || x.memory.pressure() < admission.SomeSockets && x.accounts.MayStart(now, o.account)
+	return x.memory.pressure() < admission.SomeSockets && x.accounts.MayStart(now, o.account)
 }

@@ -147,7 +147,7 @@ func TestAClaimToBeEmptyDrawsOnlyAShareOfNewSessions(t *testing.T) {
 	x.stats.sessions.Add(1000)
 	sentOn := 0
 	for range 400 {
-		if w, _ := x.judge(request, false); w.Verdict == join.Elsewhere {
+		if w, _ := x.judge(request); w.Verdict == join.Elsewhere {
 			sentOn++
 		}
 	}

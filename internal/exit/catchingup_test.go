@@ -31,7 +31,7 @@ func TestAnExitThatMayLackARenewalCallsNoAccountExpired(t *testing.T) {
 	h := startHello(r.account(fleet.Account{}))
 	for _, lagging.ready = range []bool{false, true} {
 		for _, h.Intent = range []join.Intent{join.Start, join.Resume, join.Takeover} {
-			if w, _ := x.judge(&join.Request{Hello: h}, false); (w.Verdict == join.Refused) != lagging.ready {
+			if w, _ := x.judge(&join.Request{Hello: h}); (w.Verdict == join.Refused) != lagging.ready {
 				t.Errorf("ready %v, intent %v: %v %q", lagging.ready, h.Intent, w.Verdict, w.Reason)
 			}
 		}

@@ -53,7 +53,7 @@ func (x *Exit) applyForSeat(h openedHello, a fleet.Account) (lost, settled bool)
 		x.wg.Go(func() {
 			for ctxtime.Sleep(x.ctx, seatPoll) {
 				if _, settled := apply(); settled {
-					x.answer(h, false)
+					x.answer(h)
 					return
 				}
 			}

@@ -1,11 +1,13 @@
 package exit
 
 import (
+	"slices"
 	"time"
 
 	"larchway.example/larchway/internal/base/ctxtime"
 	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/session"
+	"larchway.example/larchway/internal/standby"
 )
 
 const (
@@ -23,8 +25,12 @@ const (
 	// resetTime is how long the last resets have to arrive.
 	resetTime = 3 * time.Second
 
+	// lastCall is the notice that an exit gives when its clients have nowhere else to go.
+	lastCall = 3 * time.Second
+
 	// handOverTime is how long other exits have to find another standby, or to hear of a last copy.
 	handOverTime = 500 * time.Millisecond
+	stepEvery    = 100 * time.Millisecond
 )
 
 // A departure is an exit's wish to be rid of its sessions. Each is told at a
@@ -42,6 +48,9 @@ func (x *Exit) depart(grace time.Duration) *departure {
 }
 
 func (x *Exit) draining() bool { return x.departure.Load() != nil }
+
+// stopping is draining as the operator and the other exits see it.
+func (x *Exit) stopping() bool { return x.draining() || x.lingering.Load() }
 
 // setDraining applies the operator's record, which does not undo a Drain.
 func (x *Exit) setDraining(on bool) {
@@ -136,7 +145,9 @@ func (x *Exit) announceReturn() {
 // A drain is an exit's leaving, in progress.
 type drain struct {
 	*Exit
-	*departure
+	*departure // nil while the exit lingers
+	// due is when the streams' time is up, if the exit lingers.
+	due session.Time
 	// lastBusy is when a stream was last seen open, or the last notice is due.
 	lastBusy session.Time
 	warned   bool
@@ -144,17 +155,64 @@ type drain struct {
 	toldBy session.Time
 }
 
+// beginDrain has an exit that no other can replace linger: it serves as usual for as long as
+// the streams that are open now would keep it running anyway. Later ones never prolong that.
 func (x *Exit) beginDrain() *drain {
-	d := x.depart(x.current().DrainTime)
-	x.departure.Store(d)
+	grace := x.current().DrainTime
+	d := &drain{Exit: x, due: x.now() + grace}
+	if x.isLastExit() {
+		x.lingering.Store(true)
+		x.publish()
+		x.log.Info("draining with no other exit to send sessions to, so serving until the open streams end", "streams", x.stats.streams.Load(), "drain_time", grace)
+		x.sessions.eachLive(func(s *live) {
+			for _, st := range s.streams {
+				st.awaited = true
+			}
+		})
+	} else {
+		d.giveNotice(grace)
+	}
+	return d
+}
+
+// isLastExit reports whether sessions that left this process would find no exit that is staying.
+func (x *Exit) isLastExit() bool {
+	select {
+	case <-x.retired:
+		return false
+	default:
+		staying := func(p standby.Peer) bool { return !p.Draining }
+		return !x.draining() && x.family.head.Load() == nil && !slices.ContainsFunc(x.env.Mesh.Peers(), staying)
+	}
+}
+
+func (d *drain) giveNotice(grace time.Duration) {
+	x := d.Exit
+	d.departure = x.depart(grace)
+	d.lastBusy = d.start + d.spread
+	x.departure.Store(d.departure)
 	x.publish()
-	x.log.Info("draining", "sessions", x.stats.sessions.Load(), "streams", x.stats.streams.Load(), "notices_over", d.spread, "drain_time", d.grace)
+	x.log.Info("draining", "sessions", x.stats.sessions.Load(), "streams", x.stats.streams.Load(), "notices_over", d.spread, "drain_time", grace)
 	x.update(func(*live, session.Time) {}) // the flush sets each session's time
-	return &drain{Exit: x, departure: d, lastBusy: d.start + d.spread}
+}
+
+// linger reports whether the exit still does, and gives notice if not.
+func (d *drain) linger() bool {
+	left := max(d.due-d.now(), 0)
+	switch {
+	case !d.isLastExit():
+		d.giveNotice(left)
+	case left <= lastCall || d.census().awaited == 0 && d.family.count.Load() == 0:
+		d.giveNotice(min(left, lastCall))
+	}
+	return d.departure == nil
 }
 
 // step reports whether the exit may close, or else when to ask again.
 func (d *drain) step() (wait time.Duration, over bool) {
+	if d.departure == nil && d.linger() {
+		return stepEvery, false
+	}
 	c, now := d.census(), d.now()
 	if was := d.returning.Swap(c.last > 0); !was && c.last > 0 {
 		d.toldBy = now + handOverTime
@@ -178,5 +236,5 @@ func (d *drain) step() (wait time.Duration, over bool) {
 	}
 	moved := d.stats.sessions.Load() == 0 && !d.bindings.hasOffer() || now-d.lastBusy > moveTime
 	handedOver := c.copies == 0 || now-d.start > handOverTime
-	return min(100*time.Millisecond, limit-now), now >= limit || moved && handedOver && older == 0
+	return min(stepEvery, limit-now), now >= limit || moved && handedOver && older == 0
 }

@@ -88,6 +88,7 @@ type Association interface {
 	Send(now session.Time, to dest.Addr, p []byte)
 	Sending() bool
 	Refused() bool
+	Portless() bool
 	Close()
 }
 

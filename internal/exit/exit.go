@@ -89,8 +89,10 @@ type Exit struct {
 
 	peerWatches sync.Map // of *peerWatch, by exit
 	overload    overload
+	passing     atomic.Int64              // sessions that it has taken over with no room for them
 	pulsed      atomic.Int64              // the session.Time of the last pulse; it never goes back, so a test can move it on
 	departure   atomic.Pointer[departure] // nil unless the exit is draining
+	lingering   atomic.Bool               // it began to drain with no other exit to send sessions to
 	returning   atomic.Bool               // it is stopping, and holds copies that may be the last
 	retired     chan struct{}
 	replaced    chan error             // says where the operator has put the exit

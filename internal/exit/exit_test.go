@@ -278,7 +278,7 @@ func TestAStrainedExitSendsNewSessionsOnUnlessAllAreStrained(t *testing.T) {
 	sentOn := func() (n int) {
 		hello := startHello(invite)
 		for range 40 {
-			if w, _ := x.judge(&join.Request{Hello: hello}, false); w.Verdict == join.Elsewhere {
+			if w, _ := x.judge(&join.Request{Hello: hello}); w.Verdict == join.Elsewhere {
 				n++
 			}
 		}
@@ -299,7 +299,7 @@ func TestAStrainedExitSendsNewSessionsOnUnlessAllAreStrained(t *testing.T) {
 	eventually(t, "a few to be admitted, and the rest told that it is full", func() bool {
 		accepted, full := 0, 0
 		for hello := startHello(invite); accepted+full < 40; {
-			switch w, _ := x.judge(&join.Request{Hello: hello}, false); {
+			switch w, _ := x.judge(&join.Request{Hello: hello}); {
 			case w.Verdict == join.Accepted:
 				accepted++
 			case w.Overloaded:
@@ -386,28 +386,5 @@ func TestAnAccountThatOpensStreamsTooFastIsNotHeard(t *testing.T) {
 	eventually(t, "the other account's stream", func() bool { return x.stats.streamsOpened.Load() > 0 })
 	if s.do(func(session.Time) {}); s.lastOpen != 0 {
 		t.Error("the stream was opened all the same")
-	}
-}
-
-func TestOverloadDelaysOnlyThoseWithACarrier(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, nil)
-	p := r.play(r.exits[0], r.account(fleet.Account{}))
-
-	// An exit with a long backlog and nowhere to set Hellos aside.
-	x := r.exits[0]
-	x.stop()
-	x.wg.Wait()
-	x.hellos.deferred = nil
-	for i := range 2 * busyBacklog {
-		x.hellos.unread.Add(relay(i), origin{}, new(unreadHello))
-	}
-	for urgent, want := range map[bool]join.Verdict{true: join.Accepted, false: join.RetryAfter} {
-		p.hello.Urgent = urgent
-		i, b := must(join.Initiate(x.key.Public, 0, p.hello)), new(binding)
-		x.read(unreadHello{binding: b, packet: i.Packet()})
-		if w, _, err := i.Finish(b.welcome); err != nil || w.Verdict != want {
-			t.Errorf("urgent %v: %v, %v", urgent, w.Verdict, err)
-		}
 	}
 }

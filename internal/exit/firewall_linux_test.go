@@ -44,11 +44,11 @@ func TestARestartedPrimaryDoesNotCallALiveStandbyGone(t *testing.T) {
 	if n, linked := x.mesh.Neighbour(h.Standby); linked || n.Dark {
 		t.Fatalf("the firewall did not reject: %+v", n)
 	}
-	if w, _ := x.judge(&join.Request{Hello: h}, false); w.Verdict != join.NotHere || w.StandbyGone {
+	if w, _ := x.judge(&join.Request{Hello: h}); w.Verdict != join.NotHere || w.StandbyGone {
 		t.Errorf("the primary answered %+v of a standby that holds the copy", w)
 	}
 	h.Primary, h.Standby = h.Standby, h.Primary
-	if w, _ := x.judge(&join.Request{Hello: h}, false); w.Verdict != join.NotHere || w.Primary == join.Gone {
+	if w, _ := x.judge(&join.Request{Hello: h}); w.Verdict != join.NotHere || w.Primary == join.Gone {
 		t.Errorf("the standby answered %+v of a primary that holds the streams", w)
 	}
 }

@@ -71,6 +71,7 @@ func (s *live) onDatagram(now session.Time, id session.FlowID, p []byte) {
 func (f *flow) tellIfRefused() {
 	if !f.finished && f.Refused() {
 		f.session.tellEvicted(f.id)
+		f.session.lackPort(f.session.exit.now())
 	}
 }
 
@@ -100,7 +101,7 @@ func (s *live) sparesFlow() bool {
 }
 
 // stalestFlow looks at assuredFlows at most. It chooses among the look-ups if they are half of
-// those, so that a burst of them displaces no call on hold. A flow that was refused a port goes
+// those, so that a burst of them displaces no call on hold. A flow that has got no port goes
 // before any other, or else such flows would displace all that work.
 func (s *live) stalestFlow() *flow {
 	var stalest, stalestLookUp *flow
@@ -110,7 +111,7 @@ func (s *live) stalestFlow() *flow {
 		if seen > assuredFlows {
 			break
 		}
-		if f.Refused() {
+		if f.Portless() {
 			return f
 		}
 		if f.isStalerThan(stalest) {

@@ -3,11 +3,13 @@ package exit
 import (
 	"bytes"
 	"runtime"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"larchway.example/larchway/internal/advice"
+	"larchway.example/larchway/internal/base/ring"
 	"larchway.example/larchway/internal/base/share"
 	"larchway.example/larchway/internal/exit/accounts"
 	"larchway.example/larchway/internal/join"
@@ -20,14 +22,16 @@ const (
 	maxDeferred = 1024
 	// Beyond this backlog, a session that still has a carrier gives way.
 	busyBacklog = 128
-	// maxDeferral is how long it gives way before it is told to come back.
-	maxDeferral = 2 * time.Second
+	// maxDeferral is how long it gives way, which leaves its client time to hear the answer. It is never
+	// told to come back: that costs as much as to accept it, so a backlog would feed itself.
+	maxDeferral = time.Second
 
 	// One origin gets a handshake every helloGap through each relay, after a burst
 	// that lets all of an account's sessions fail over at once.
 	helloGap, helloBurst = 50 * time.Millisecond, 200
 	// A relay can invent origins, so handshakes that lead to no join have a rate for
 	// each relay too. Beyond it they wait, still in fair order, and the core stays free.
+	// Most of an honest crowd's lead to none after a crash, so an account's count only while CPU is short.
 	wasteGap, wasteBurst = 5 * time.Millisecond, 2048
 
 	// A worker that only yields its core gets it straight back, and Go meanwhile neither
@@ -45,7 +49,7 @@ const (
 type helloQueue struct {
 	unread   *share.Nested[relay, origin, *unreadHello]
 	ready    chan struct{} // holds a value for each that is unread, unless it had to wait
-	deferred chan openedHello
+	deferred deferrals
 	rates    share.Rates[relayedOrigin]
 	waste    share.Rates[relay]
 	// unjoined has the same rate as rates, for Hellos on any carrier that lead to no join.
@@ -75,10 +79,38 @@ type openedHello struct {
 	opened  session.Time
 }
 
+// deferrals are the Hellos that have given way, oldest first.
+type deferrals struct {
+	mu    sync.Mutex
+	queue ring.Queue[openedHello]
+}
+
+func (d *deferrals) add(h openedHello) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.queue.Push(h)
+}
+
+// take returns the oldest if it was opened by then, or if there are too many.
+func (d *deferrals) take(openedBy session.Time) (h openedHello, ok bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if n := d.queue.Len(); n == 0 || n < maxDeferred && d.queue.At(0).opened > openedBy {
+		return h, false
+	}
+	return d.queue.Pop(), true
+}
+
+func (d *deferrals) count() int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.queue.Len()
+}
+
 func newHelloQueue() *helloQueue {
 	return &helloQueue{
-		unread: share.NewNested[relay, origin, *unreadHello]("hello queue", maxUnread),
-		ready:  make(chan struct{}, maxUnread), deferred: make(chan openedHello, maxDeferred),
+		unread:  share.NewNested[relay, origin, *unreadHello]("hello queue", maxUnread),
+		ready:   make(chan struct{}, maxUnread),
 		foreign: rate.Sometimes{Interval: time.Minute},
 	}
 }
@@ -89,7 +121,7 @@ func (q *helloQueue) busy() bool {
 	return q.unread.Used()-largest > busyBacklog
 }
 
-// refund follows a Hello that cost nothing, or led to a join.
+// refund follows a Hello that was no waste.
 func (q *helloQueue) refund(b *binding) { q.waste.Refund(relay(b.route.Relay), wasteGap) }
 
 // joined follows a Hello that led to a join.
@@ -151,27 +183,39 @@ func (x *Exit) answerHellos() {
 		}
 	}
 	for {
-		deferred := x.hellos.deferred
-		if x.hellos.busy() {
-			deferred = nil
-		}
 		select {
 		case <-x.ctx.Done():
 			return
 		case <-x.hellos.ready:
 		case <-retry.C:
-		case h := <-deferred:
-			x.answer(h, x.now()-h.opened > maxDeferral)
 		}
 		for more := true; more; {
 			began := time.Now()
-			more = x.readNext() && len(x.hellos.ready) == 0 && x.ctx.Err() == nil
+			more = x.serveHello() && len(x.hellos.ready) == 0 && x.ctx.Err() == nil
 			breathe(began)
 		}
 		if x.hellos.unread.Used() > 0 {
 			retry.Reset(wasteGap)
 		}
 	}
+}
+
+// serveHello reports whether there was one to serve. Those that have given way
+// do so only to Hellos that can be read now, and not to those that wait for a rate.
+func (x *Exit) serveHello() bool {
+	now := x.now()
+	if x.hellos.busy() && (x.answerDeferred(now-maxDeferral) || x.readNext()) {
+		return true
+	}
+	return x.answerDeferred(now) || x.readNext()
+}
+
+func (x *Exit) answerDeferred(openedBy session.Time) bool {
+	h, ok := x.hellos.deferred.take(openedBy)
+	if ok {
+		x.answer(h)
+	}
+	return ok
 }
 
 // readNext reports whether some Hello could have its turn.
@@ -212,26 +256,24 @@ func (x *Exit) read(u unreadHello) {
 		return
 	}
 	if request.Hello.Urgent || !x.hellos.busy() {
-		x.answer(h, false)
-		return
-	}
-	select {
-	case x.hellos.deferred <- h:
-	default:
-		x.answer(h, true)
+		x.answer(h)
+	} else {
+		x.hellos.deferred.add(h)
 	}
 }
 
-func (x *Exit) answer(h openedHello, overloaded bool) {
+func (x *Exit) answer(h openedHello) {
 	x.family.answering.RLock()
 	defer x.family.answering.RUnlock()
 	if x.family.disowns(h.request.Hello.Session) {
 		x.bindings.remove(h.binding) // the head answers its next copy
 		return
 	}
-	w, account := x.judge(h.request, overloaded)
+	w, account := x.judge(h.request)
 	if account.ID == 0 { // any exit that has seen a token can send it, but only its owner has the proof
 		x.hellos.refundToken(h.binding, &h.request.Hello)
+	} else if !x.strained() {
+		x.hellos.refund(h.binding)
 	}
 	if w.Verdict == join.Accepted {
 		if lost, settled := x.applyForSeat(h, account); !settled {

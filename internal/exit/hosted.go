@@ -47,9 +47,7 @@ func (h Hosted) Received(batch []trunk.Packet) {
 	for q := h.x.hellos; len(q.ready) > 0; {
 		<-q.ready
 		h.x.readNext()
-		if len(q.deferred) > 0 {
-			h.x.answer(<-q.deferred, false)
-		}
+		h.x.answerDeferred(h.x.now())
 	}
 }
 
@@ -90,4 +88,9 @@ func (h Hosted) TakeCopies(earlier Hosted) error {
 func (h Hosted) Held() int64 {
 	c := h.x.census()
 	return h.x.memory.used() - int64(c.copies+c.ended)*ledgerCost
+}
+
+// Fill charges a share of the floors to sessions that are not simulated, or frees it if it is negative.
+func (h Hosted) Fill(share float64) {
+	h.x.memory.floors.Add(int64(share * float64(h.x.memory.floorLimit)))
 }

@@ -37,7 +37,7 @@ func TestAStandbyTellsAPrimaryThatItsClientHasAskedAfterIt(t *testing.T) {
 	h := r.play(primary, r.account(fleet.Account{})).hello
 	primary.trunks.Close() // so that it does not take the word itself
 	h.Intent, h.Primary, h.Standby = join.Ask, primary.self.ID, x.self.ID
-	x.judge(&join.Request{Hello: h}, false)
+	x.judge(&join.Request{Hello: h})
 	eventually(t, "word that a client has asked after it", primary.mesh.Doubted)
 }
 
@@ -147,7 +147,7 @@ func TestARestartedPrimaryAwaitsAStandbyThatMayBeReturning(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
 	x, h := restartAlone(t, (*Exit).Close)
-	if w, _ := x.judge(&join.Request{Hello: h}, false); w.Verdict != join.NotHere || w.StandbyGone {
+	if w, _ := x.judge(&join.Request{Hello: h}); w.Verdict != join.NotHere || w.StandbyGone {
 		t.Errorf("the primary answered %+v of a standby that may have stored the last copy", w)
 	}
 }
@@ -158,7 +158,7 @@ func TestARestartedExitSaysOnlyThatThePrimarysPortRefuses(t *testing.T) {
 	h.Primary = h.Standby
 	for _, h.Standby = range []uint16{x.self.ID, h.Primary} { // as the standby, and as a third exit
 		for _, h.Intent = range []join.Intent{join.Ask, join.Takeover} {
-			if w, _ := x.judge(&join.Request{Hello: h}, false); w.Primary != join.Refusing || w.StandbyGone {
+			if w, _ := x.judge(&join.Request{Hello: h}); w.Primary != join.Refusing || w.StandbyGone {
 				t.Errorf("it answered %+v of a primary that may be behind a firewall", w)
 			}
 		}
@@ -170,7 +170,7 @@ func TestAFirewallThatForgesResetsDoesNotPassForADeath(t *testing.T) {
 	t.Parallel()
 	x, h := restartAlone(t, func(standby *Exit) { standby.mesh.Close() })
 	time.Sleep(mesh.ReturnTime + 2*time.Second)
-	if w, _ := x.judge(&join.Request{Hello: h}, false); w.StandbyGone {
+	if w, _ := x.judge(&join.Request{Hello: h}); w.StandbyGone {
 		t.Error("a standby that holds the copy is called dead")
 	}
 }

@@ -121,11 +121,17 @@ func (m *memory) partOfFloors(n int64) admission.Pressure {
 // admitsSocket reports whether an account with this many streams and flows may have one more.
 func (m *memory) admitsSocket(has int) bool { return m.pressure().AdmitsSocket(has, m.socketLimit()) }
 
-// widens reports whether the floors pay for one of a session's streams to be wide.
-// That cannot be taken back through an outage, so it leaves room for every
-// session to open one more.
-func (m *memory) widens(has int) bool {
-	return (m.pressure() + m.partOfFloors(m.loans.Borrowers()*(streamCost+egress.TCPCost))).Widens(has)
+// nearsLimit reports whether such an account would be refused if it grew by a sixteenth.
+func (m *memory) nearsLimit(has int) bool {
+	more, limit := has/16, m.socketLimit()
+	return !(m.pressure() + admission.Pressure(more)/admission.Pressure(limit)).AdmitsSocket(has+more, limit)
+}
+
+// widens reports whether the floors pay for one more wide stream, in a session that has so many streams, of an account that
+// has so many wide ones. That cannot be taken back through an outage, so it leaves room for every session to open one more.
+func (m *memory) widens(has int, wide int64) bool {
+	p := m.pressure() + m.partOfFloors(m.loans.Borrowers()*(streamCost+egress.TCPCost))
+	return p.Widens(has, m.partOfFloors(wide*wideCost), m.socketLimit())
 }
 
 // chargeSockets accounts for n more sockets, or fewer if n is negative.

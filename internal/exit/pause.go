@@ -20,7 +20,10 @@ const (
 // pulse returns the chore for every publishEvery. A long gap between two is a pause of the exit.
 func (x *Exit) pulse() func() {
 	x.pulsed.Store(int64(x.now()))
-	var c cut
+	var (
+		c        cut
+		reliefAt session.Time
+	)
 	return func() {
 		x.publish()
 		now := x.now()
@@ -30,6 +33,10 @@ func (x *Exit) pulse() func() {
 		}
 		x.pulsed.CompareAndSwap(int64(last), int64(max(last, now)))
 		x.allowForCut(&c, now)
+		if now >= reliefAt {
+			reliefAt = now + reliefEvery
+			x.relieve()
+		}
 	}
 }
 

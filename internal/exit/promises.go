@@ -27,7 +27,7 @@ func (m *memory) mayPromise(offer egress.Offer, n, has, sockets int64) bool {
 	const much = 1.0 / 32
 	var limit admission.Pressure
 	switch {
-	case offer == egress.FirstWindow && m.widens(admission.Many):
+	case offer == egress.FirstWindow && m.widens(admission.Many, 0):
 		return true
 	case offer == egress.FirstWindow:
 		limit = 0 // most streams of a crowded exit never use theirs, so these take no floors

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"larchway.example/larchway/internal/exit/admission"
 	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/standby"
@@ -153,6 +154,8 @@ func (x *Exit) commit(now session.Time, e *entry, o *offer) *live {
 			// Several were offered the last place. Refusing one now would cost it
 			// its first requests, so it is served and asked to move on.
 			e.live.askToLeave(now, session.Never)
+		} else if !isNew && x.memory.pressure() >= admission.Takeovers {
+			e.live.passThrough(now)
 		}
 	case standby.Void:
 		return nil

@@ -62,6 +62,7 @@ type live struct {
 	device  deviceSeat
 	advised advised
 	leaving leaving
+	tenure  tenure
 }
 
 // open makes the session for an epoch that the ledger has just opened.
@@ -221,6 +222,7 @@ func (s *live) teardown() {
 	s.live = nil
 	s.exit.accounts.Remove(s.account.ID, s)
 	s.meter(-1)
+	s.settle()
 	s.exit.memory.floors.Add(-sessionCost)
 	s.exit.stats.sessions.Add(-1)
 }

@@ -50,6 +50,7 @@ type census struct {
 	waiting     int // with no delivering carrier
 	unprotected int // with no standby that the client knows of
 	busy        int // with an unfinished stream
+	awaited     int // with one that the exit lingers for
 }
 
 func (x *Exit) census() (c census) {
@@ -74,11 +75,11 @@ func (x *Exit) census() (c census) {
 		if !e.ledger.Protected() {
 			c.unprotected++
 		}
-		for _, st := range s.streams {
-			if st.busy() {
-				c.busy++
-				break
-			}
+		if s.hasStream((*stream).busy) {
+			c.busy++
+		}
+		if x.lingering.Load() && s.hasStream(func(st *stream) bool { return st.awaited && st.busy() }) {
+			c.awaited++
 		}
 	})
 	return c
@@ -88,7 +89,7 @@ func (x *Exit) census() (c census) {
 func (x *Exit) load() directory.Load {
 	olders := x.family.total()
 	sessions := x.stats.sessions.Load() + olders.Sessions
-	if x.draining() { // it is not empty while a client may still take over here
+	if x.stopping() { // it is not empty while a client may still take over here
 		sessions += int64(x.census().last)
 	}
 	release, older := x.cfg.Process.Releases()
@@ -97,7 +98,7 @@ func (x *Exit) load() directory.Load {
 		Sessions: int(sessions), Carriers: int(x.stats.joins.Load()),
 		BitsPerSecond: x.stats.bitsPerSecond.Load() + olders.Bits, MemoryBytes: x.memory.used(),
 		Fullness: min(1, max(float64(x.memory.pressure()/admission.NewSessions), float64(sessions)/float64(x.capacity()))),
-		Draining: x.draining(), Shares: x.shares.Notable(), Pending: *x.settings.pending.Load(),
+		Draining: x.stopping(), Shares: x.shares.Notable(), Pending: *x.settings.pending.Load(),
 	}
 	select {
 	case <-x.started:
@@ -129,7 +130,7 @@ func (x *Exit) report(r metrics.Report) {
 	}
 	r.Gauge("exit_swamped", "1 while even urgent work waits for CPU, and clients are told to slow down.", overloaded)
 	x.reportDisguises(r)
-	r.Gauge("exit_hello_queue", "Hellos waiting for an answer.", float64(int(x.hellos.unread.Used())+len(x.hellos.deferred)))
+	r.Gauge("exit_hello_queue", "Hellos waiting for an answer.", float64(int(x.hellos.unread.Used())+x.hellos.deferred.count()))
 
 	r.Gauge("exit_memory_budget_bytes", "The memory budget.", float64(m.total))
 	r.Gauge("exit_memory_floor_bytes", "Memory granted to sessions, streams and flows for existing.", float64(m.floors.Load()))
@@ -151,7 +152,7 @@ func (x *Exit) report(r metrics.Report) {
 			r.Counter("exit_stream_resets_total", "Streams reset, by reason.", n, "reason", session.Reason(reason).String())
 		}
 	}
-	r.Counter("exit_sessions_shed_total", "Sessions asked to move for want of CPU.", s.shed.Load())
+	r.Counter("exit_sessions_shed_total", "Sessions asked to move for want of CPU, memory, descriptors or ports.", s.shed.Load())
 	r.Counter("exit_streams_opened_total", "Streams that clients opened.", s.streamsOpened.Load())
 	r.Counter("exit_hellos_dropped_total", "Hellos that found the queue full, came too fast, or that their clients stopped repeating while they waited.", s.hellosDropped.Load())
 	r.Counter("exit_protocol_violations_total", "Sessions dropped for breaking the protocol.", s.violations.Load())

@@ -38,16 +38,21 @@ const (
 )
 
 // An overload is a stretch of time in which answers have had to wait. Each field is a session.Time.
-type overload struct{ to, nextShed, falteredTo atomic.Int64 }
+type overload struct {
+	to, nextShed, falteredTo atomic.Int64
+	since                    atomic.Int64 // when the first began, of those that have come less than settleIn apart
+}
 
 // strained reports that the cores have been behind for longer than a hiccup.
 func (x *Exit) strained() bool { return x.loop.Strain() >= strainedAfter }
 
 // hasCPU reports whether other exits should send sessions here. If none has, each
-// keeps its own. An overloaded exit may catch up for a moment, which does not count.
+// keeps its own. An overloaded exit may catch up for a moment, which does not count,
+// so it must keep up for as long as it was behind, up to settleIn.
 func (x *Exit) hasCPU() bool {
 	to := session.Time(x.overload.to.Load())
-	return !x.strained() && (to == 0 || x.now() > to+settleIn)
+	behind := to - overloadMemory - session.Time(x.overload.since.Load())
+	return !x.strained() && (to == 0 || x.now() > to+min(behind, settleIn))
 }
 
 // overloaded reports that rationing bulk is not enough, and even answers have to wait.
@@ -65,27 +70,30 @@ func (s *live) noteWait(now session.Time, t loop.Turn) {
 	if t.Class == loop.Spare || t.Waited <= turnLateness || !x.strained() {
 		return
 	}
-	if x.overload.to.Swap(int64(now+overloadMemory)) <= int64(now) {
-		x.overload.nextShed.Store(int64(now + shedAfter))
-	}
+	x.overload.extend(now)
 	s.shed(now)
 }
 
-// shed asks a session that is in use to open its new streams at an exit that
-// keeps up, if most do. Its old streams and flows stay for as long as they like.
+// extend follows an answer that has had to wait.
+func (o *overload) extend(now session.Time) {
+	ended := session.Time(o.to.Swap(int64(now + overloadMemory)))
+	if ended <= now {
+		o.nextShed.Store(int64(now + shedAfter))
+	}
+	if ended == 0 || ended+settleIn <= now {
+		o.since.Store(int64(now))
+	}
+}
+
+// shed asks a session that is in use to open its new streams at an exit that keeps up, if most do.
 func (s *live) shed(now session.Time) {
 	x := s.exit
 	next := x.overload.nextShed.Load()
-	if int64(now) < next || s.told.leave || s.core.Idle() || now < s.opened+settleIn || x.draining() {
+	if int64(now) < next || !s.movable() || s.core.Idle() || now < s.opened+settleIn {
 		return
 	}
 	if admission.MostAreOpen(x.env.Mesh) && x.overload.nextShed.CompareAndSwap(next, int64(max(session.Time(next), now-time.Second)+shedGap)) {
-		if len(s.flows) > 0 {
-			s.askToStartAgain(now)
-		} else {
-			s.askToLeave(now, session.Never)
-		}
-		x.stats.shed.Add(1)
+		s.move(now)
 	}
 }
 

@@ -57,6 +57,7 @@ type stream struct {
 	written uint64       // to the core
 	movedAt session.Time // of the last byte either way
 	asked   bool         // that byte was the client's
+	awaited bool         // it was open when the exit began to linger
 }
 
 func (s *live) openStream(now session.Time, core *session.Stream) {
@@ -106,6 +107,15 @@ func (s *live) openStream(now session.Time, core *session.Stream) {
 // sortedStreams is for work whose order shows, which must not be left to a map.
 func (s *live) sortedStreams() []*stream {
 	return slices.SortedFunc(maps.Values(s.streams), func(a, b *stream) int { return cmp.Compare(a.core.ID(), b.core.ID()) })
+}
+
+func (s *live) hasStream(match func(*stream) bool) bool {
+	for _, st := range s.streams {
+		if match(st) {
+			return true
+		}
+	}
+	return false
 }
 
 func (st *stream) handle(now session.Time, event session.EventKind) {
@@ -288,8 +298,9 @@ func (st *stream) Read(p []byte) (n int, err error) {
 func (st *stream) Widen() bool {
 	s, m := st.session, st.session.exit.memory
 	switch {
-	case m.widens(s.charged):
+	case m.widens(s.charged, s.use.Wide.Load()):
 		st.width = byFloors
+		s.use.Wide.Add(1)
 		m.floors.Add(wideCost)
 	case s.core.Borrow(wideCost):
 		st.width = byLoan
@@ -304,7 +315,8 @@ func (st *stream) Widen() bool {
 // Narrow lets an idle stream stay wide while nobody is short.
 func (st *stream) Narrow() bool {
 	confirmed, _ := st.core.Confirmed()
-	if confirmed < st.written || st.width == byFloors && st.session.exit.memory.widens(admission.Many) {
+	s := st.session
+	if confirmed < st.written || st.width == byFloors && s.exit.memory.widens(max(s.charged, admission.Many), s.use.Wide.Load()) {
 		return false
 	}
 	st.core.SetFloors(narrowSend, narrowReceive)
@@ -318,6 +330,7 @@ func (st *stream) unwiden() {
 	case narrow:
 		return
 	case byFloors:
+		st.session.use.Wide.Add(-1)
 		m.floors.Add(-wideCost)
 	case byLoan:
 		st.session.core.Repay(wideCost)
@@ -348,5 +361,10 @@ func (st *stream) Finished(d egress.Delivery) {
 }
 
 func (st *stream) Reset(reason session.Reason, d egress.Delivery) {
-	st.do(func(now session.Time) { st.reset(now, reason, d) })
+	st.do(func(now session.Time) {
+		st.reset(now, reason, d)
+		if reason == session.ReasonBusy {
+			st.session.lackPort(now)
+		}
+	})
 }

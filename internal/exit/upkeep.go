@@ -116,7 +116,7 @@ func (x *Exit) keepHouse() {
 // publish tells the other exits how this one stands.
 func (x *Exit) publish() {
 	x.env.Mesh.SetStatus(mesh.Status{
-		Draining: x.draining(), Open: x.Health() == nil && x.hasCPU(), Isolated: x.env.Isolated(), Ways: x.env.Ways(),
+		Draining: x.stopping(), Open: x.Health() == nil && x.hasCPU(), Isolated: x.env.Isolated(), Ways: x.env.Ways(),
 		Unreached: x.trunks != nil && x.trunks.Unreached(), Returning: x.returning.Load(),
 		Sessions: uint32(x.stats.sessions.Load()), Capacity: uint32(x.capacity()),
 	})

@@ -389,10 +389,15 @@ func TestADrainingSessionWaitsForNoConfirmThatCannotCome(t *testing.T) {
 
 func TestASessionThatOutlastsItsNoticeStillSaysThatItHasNoStandby(t *testing.T) {
 	seeds(t, "lossy", func(_ *testing.T, w *world) time.Duration {
-		x := w.alone()
+		x := w.settle().primary()
 		w.fetch(endless)
 		w.Run(2 * second)
 		x.Drain()
+		for _, other := range w.Exits {
+			if other != x {
+				other.Crash()
+			}
+		}
 		w.until(5*second, "the notice", func() bool { return w.Pilot.Sessions() == 2 })
 		w.Run(20 * second)
 		w.expectState(report.NoStandby)

@@ -3,8 +3,6 @@ package pilot_test
 import (
 	"testing"
 	"time"
-
-	"larchway.example/larchway/internal/base/testkit"
 )
 
 // drainAlone has the only exit begin to stop, with a stream that outlasts its minute.
@@ -13,17 +11,14 @@ func (w *world) drainAlone() (restart func()) {
 	w.fetch(quiet)
 	w.Run(2 * second)
 	x.Drain()
-	w.until(5*second, "the notice", func() bool { return w.Pilot.Sessions() == 2 })
+	w.Run(second / 10)
 	return x.Restart
 }
 
 func TestNewStreamsDoNotWaitOutTheDrainOfTheOnlyExit(t *testing.T) {
-	testkit.KnownIssue(t, missedGoal, "while the only exit drains for a restart, new streams wait until it is back")
 	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
 		w.After(time.Minute, w.drainAlone())
-		if w.fetchLate(7*second, 68*second) > 7*second { // the dead exits are asked first
-			return 0
-		}
+		w.mustFetch(1000, second)
 		w.Run(40 * second)
 		return w.mustFetch(1000, second)
 	})
@@ -31,10 +26,17 @@ func TestNewStreamsDoNotWaitOutTheDrainOfTheOnlyExit(t *testing.T) {
 
 func TestNoStreamIsSentToTheOnlyExitOnceItHasStopped(t *testing.T) {
 	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
-		restart := w.drainAlone()
-		w.Run(20 * second)
-		restart()
-		return w.mustFetch(1000, 10*second)
+		x, last := w.alone(), w.fetch(quiet)
+		w.Run(2 * second)
+		x.Drain()
+		w.After(20*second, last.Abort)
+		fetches := w.browse(35 * second)
+		x.Restart()
+		took := w.mustFetch(1000, 10*second)
+		for _, f := range fetches {
+			w.finish(f, second)
+		}
+		return took
 	})
 }
 
@@ -53,9 +55,22 @@ func TestAStreamAtTheEndOfTheOnlyExitsDrainWaitsForItsReturn(t *testing.T) {
 }
 
 func TestANewClientIsServedWhileTheOnlyExitDrains(t *testing.T) {
-	testkit.KnownIssue(t, missedGoal, "a client that starts while the only exit is stopping waits until that has restarted")
 	w := newWorld(t, "clean", 1)
 	w.After(time.Minute, w.drainAlone())
 	w.Restart()
-	w.fetchLate(10*second, 68*second)
+	w.mustFetch(1000, 10*second)
+}
+
+func TestLaterStreamsDoNotProlongTheDrainOfTheOnlyExit(t *testing.T) {
+	w := newWorld(t, "clean", 1)
+	x := w.alone()
+	first := w.fetch(quiet)
+	w.Run(2 * second)
+	x.Drain()
+	w.Run(2 * second)
+	later := w.fetch(endless)
+	w.Run(2 * second)
+	w.expectFlowing(later)
+	first.Abort()
+	w.until(7*second, "the later stream's reset", later.done)
 }

@@ -11,7 +11,9 @@ import (
 
 func TestARefusedCallIsLoggedAtOnceAndThenSeldom(t *testing.T) {
 	w := newWorld(t, "clean", 1).settle()
-	w.primary().RunOutOfPorts()
+	for _, x := range w.Exits {
+		x.RunOutOfPorts()
+	}
 	datagram := dest.Addr{Name: "calls.example", Port: 3478}.Append(nil)
 	call := func(d time.Duration) {
 		for end := w.Now + d; w.Now < end; w.Run(20 * time.Millisecond) {

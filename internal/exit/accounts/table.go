@@ -28,6 +28,9 @@ const (
 	// An account may open as many streams at once as one session may have, and then
 	// one every openGap for each four cores. That is twice as fast as they are dialled.
 	openGap, openBurst = 500 * time.Microsecond, session.MaxStreams + 256
+	// sendAwayFor is long enough for a client to ask for its next session.
+	sendAwayFor = 2 * time.Second
+	moveGap     = 20 * time.Second
 )
 
 // SessionLimit returns how many sessions an account may have at one exit.
@@ -60,9 +63,23 @@ type Use struct {
 	Dials egress.Dials
 	// Promised is what its sockets' windows have invited beyond their buffers' charges.
 	Promised atomic.Int64
+	// Wide counts its streams that are wide at the cost of the exit's floors.
+	Wide atomic.Int64
 	// opensPaid is the session.Time at which the streams opened so far are within the rate.
 	opensPaid atomic.Int64
+	// sentAwayTo is the session.Time until which its new sessions go to other exits, and nextMove that of its next move.
+	sentAwayTo, nextMove atomic.Int64
 }
+
+// MayMove allows one of the account's sessions to move in each moveGap, so that
+// an account which has its share of every exit is not passed round and round.
+func (u *Use) MayMove(now session.Time) bool {
+	next := u.nextMove.Load()
+	return int64(now) >= next && u.nextMove.CompareAndSwap(next, int64(now+moveGap))
+}
+
+// SendAway has the account's next session start at another exit.
+func (u *Use) SendAway(now session.Time) { u.sentAwayTo.Store(int64(now + sendAwayFor)) }
 
 // NewTable returns the table of an exit with room for so many sessions and sockets, on so many cores.
 func NewTable[S comparable](sessions, sockets int64, cores int) *Table[S] {
@@ -108,10 +125,14 @@ func (t *Table[S]) Of(id fleet.AccountID) []S {
 	return nil
 }
 
-// Greedy reports whether an account has more sessions than the exit has room left for.
-func (t *Table[S]) Greedy(a fleet.Account, capacity int64) bool {
+// Greedy reports whether an account has more sessions than the exit has room left for, or has just been sent away.
+func (t *Table[S]) Greedy(now session.Time, a fleet.Account, capacity int64) bool {
 	held := t.Sessions.Held(Holder(a.ID))
-	return held > 1 && held >= capacity-t.Sessions.Used()
+	t.mu.Lock()
+	e := t.uses[Holder(a.ID)]
+	t.mu.Unlock()
+	sentAway := e != nil && int64(now) < e.sentAwayTo.Load()
+	return sentAway || held > 1 && held >= capacity-t.Sessions.Used()
 }
 
 // MayStart spends one of the account's starts.

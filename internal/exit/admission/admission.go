@@ -22,6 +22,13 @@ const growthShare, leastGrowth = 50, 5
 // A refusal takes about half a millisecond, so one in each returnGap is a twentieth of a core.
 const returnGap = 10 * time.Millisecond
 
+// longestDelay is the longest wait that a client observes for a session that exists.
+const longestDelay = 10 * time.Second
+
+// MostPassing returns how many sessions an exit of that capacity takes over at once beyond its room. Only it can tell
+// their clients the offsets of their streams, after which they are free to go to another exit.
+func MostPassing(capacity int64) int64 { return max(capacity/64, 8) }
+
 // Load is how an exit stands at one moment.
 type Load struct {
 	Draining   bool
@@ -29,11 +36,15 @@ type Load struct {
 	Pressure   Pressure
 	// Capacity is the most sessions that it would start if all were idle.
 	Sessions, Capacity int64
+	// Passing are those of its sessions that it has taken over beyond its room.
+	Passing int64
 	// A Strained exit rations bulk transfers for want of CPU. At a Saturated one that is no longer enough.
 	Strained, Saturated bool
 	// Faltered says that its cores have been busy and behind of late, if only for a moment.
 	Faltered bool
 }
+
+var errNoMemory = errors.New("the exit is short of memory or descriptors")
 
 // Err returns nil if the exit has room for a new session, its CPU aside, and else the reason.
 func (l Load) Err() error {
@@ -43,7 +54,7 @@ func (l Load) Err() error {
 	case l.CatchingUp:
 		return errors.New("the exit is still catching up from the others")
 	case l.Pressure >= NewSessions:
-		return errors.New("the exit is short of memory or descriptors")
+		return errNoMemory
 	case l.Sessions >= l.Capacity:
 		return errors.New("the exit has all the sessions it may")
 	}
@@ -55,7 +66,7 @@ type Request struct {
 	Intent join.Intent
 	// New says that the exit has no duty to the session, as it has to one whose copy it holds.
 	New bool
-	// Greedy says that the account has more sessions than the exit has room left for.
+	// Greedy says that the account has its share of the exit.
 	Greedy bool
 }
 
@@ -64,9 +75,10 @@ type Gate struct {
 	Random *rand.Rand
 	Cores  int
 
-	growth     share.Rates[struct{}]
-	mu         sync.Mutex
-	lastReturn time.Duration // of those who were told that the exit is full
+	growth share.Rates[struct{}]
+	mu     sync.Mutex
+	// When the last of those who were told that the exit is full is to return, for a new session and for a takeover.
+	lastStart, lastTakeover time.Duration
 }
 
 // Refuse returns the answer to a request that is not to be accepted.
@@ -76,7 +88,7 @@ func (g *Gate) Refuse(now time.Duration, l Load, peers Peers, r Request) (_ join
 	case l.CatchingUp:
 		return g.NotYet(peers, r.Intent, "the exit is starting"), true
 	case !r.New:
-		return g.RetryAfter(time.Second), l.Pressure >= Full
+		return g.delayTakeover(now, l)
 	case r.Intent != join.Start:
 		return join.Welcome{Verdict: join.NotHere}, l.Pressure >= SomeSockets
 	}
@@ -93,17 +105,27 @@ func (g *Gate) Refuse(now time.Duration, l Load, peers Peers, r Request) (_ join
 		w.Reason = "another exit is less busy"
 	}
 	if w.Overloaded && !ok {
-		w.Wait = g.nextReturn(now)
+		w.Wait = g.nextReturn(now, &g.lastStart, join.LongestWait)
 	}
 	return w, w.Reason != ""
 }
 
+func (g *Gate) delayTakeover(now time.Duration, l Load) (_ join.Welcome, delayed bool) {
+	w := g.RetryAfter(time.Second)
+	if l.Pressure < Takeovers || l.Passing < MostPassing(l.Capacity) {
+		return w, false
+	}
+	w.Wait = max(w.Wait, g.nextReturn(now, &g.lastTakeover, longestDelay))
+	w.Reason, w.Overloaded = errNoMemory.Error(), true
+	return w, true
+}
+
 // nextReturn tells a client when to ask again, so that a crowd of any size asks at a rate that the exit can afford.
-func (g *Gate) nextReturn(now time.Duration) time.Duration {
+func (g *Gate) nextReturn(now time.Duration, last *time.Duration, longest time.Duration) time.Duration {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.lastReturn = min(max(g.lastReturn, now)+returnGap/time.Duration(max(g.Cores, 1)), now+join.LongestWait)
-	return g.lastReturn - now
+	*last = min(max(*last, now)+returnGap/time.Duration(max(g.Cores, 1)), now+longest)
+	return *last - now
 }
 
 // nearFull reports whether the cores may be about to fill. Strain shows only once they have, which is too late,

@@ -84,3 +84,14 @@ func TestACrowdThatIsTurnedAwayReturnsAtAnAffordableRate(t *testing.T) {
 		}
 	}
 }
+
+func TestACrowdThatWaitsToTakeOverReturnsAtAnAffordableRate(t *testing.T) {
+	g := Gate{Random: rand.New(rand.NewPCG(1, 2)), Cores: 2}
+	full := Load{Pressure: Takeovers, Capacity: 1000, Passing: MostPassing(1000)}
+	for i := range time.Duration(10_000) {
+		w, refused := g.Refuse(time.Hour, full, crowd(0), Request{Intent: join.Takeover})
+		if !refused || w.Wait < min((i+1)*returnGap/2, longestDelay) || w.Wait > longestDelay {
+			t.Fatalf("client %d is to return in %v", i, w.Wait)
+		}
+	}
+}

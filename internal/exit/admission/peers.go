@@ -58,12 +58,16 @@ func (g *Gate) defersTo(other mesh.Neighbour, l Load, peers Peers) bool {
 
 // MostAreOpen reports whether most other exits admit sessions. Where many are short
 // of CPU, the rest have little to spare, and moving sessions only adds work.
-func MostAreOpen(peers Peers) bool {
-	all, open := peers.Peers(), 0
-	for _, p := range all {
+func MostAreOpen(peers Peers) bool { return 2*countOpen(peers) > len(peers.Peers()) }
+
+// AnyIsOpen reports whether some other exit admits sessions.
+func AnyIsOpen(peers Peers) bool { return countOpen(peers) > 0 }
+
+func countOpen(peers Peers) (open int) {
+	for _, p := range peers.Peers() {
 		if n, ok := peers.Neighbour(p.ID); ok && n.Open {
 			open++
 		}
 	}
-	return 2*open > len(all)
+	return open
 }

@@ -11,8 +11,10 @@ const (
 	Widen        Pressure = 0.65 // for a stream to widen without a loan
 	ManySockets  Pressure = 0.70 // from an account that has Many
 	NewSessions  Pressure = 0.90
+	Takeovers    Pressure = 0.92 // but for a few at a time, which are passed on to other exits
+	Newcomers    Pressure = 0.94 // for the first socket of a session that has just come
 	SomeSockets  Pressure = 0.96 // from an account that has some, and for a session that has been offered a place
-	Full         Pressure = 1.00 // takeovers, and an account's first sockets
+	Full         Pressure = 1.00 // an account's first sockets
 )
 
 // An account's streams and flows count as Many, or as some, from these numbers.
@@ -32,10 +34,14 @@ func (p Pressure) AdmitsSocket(has int, limit int64) bool {
 	}
 }
 
-// Widens reports whether the floors pay for a stream to be wide, in a session that has so many.
-func (p Pressure) Widens(has int) bool {
+// wideShare of the floors may go to the wide streams of an account that has Many.
+const wideShare Pressure = 0.125
+
+// Widens reports whether the floors pay for a stream to be wide, in a session that has so many, of an
+// account whose wide streams add so much pressure. One that has Many is left room to open more.
+func (p Pressure) Widens(has int, wide Pressure, limit int64) bool {
 	if has >= Many {
-		return p < StayWide
+		return wide < wideShare && p+Pressure(has)/Pressure(limit) < StayWide
 	}
 	return p < Widen
 }

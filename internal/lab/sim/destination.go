@@ -193,6 +193,7 @@ func (e *echo) Send(_ session.Time, to dest.Addr, p []byte) {
 
 func (*echo) Serve(session.Time) session.Time { return session.Never }
 func (e *echo) Refused() bool                 { return e.exit.host.hasNoPorts }
+func (e *echo) Portless() bool                { return e.Refused() }
 func (*echo) Sending() bool                   { return false }
 func (e *echo) Close()                        { e.closed = true }
 

@@ -190,6 +190,9 @@ func (e Exit) Card() []byte { return e.x.node.Certificate }
 // Held returns the memory that its sessions hold.
 func (e Exit) Held() int64 { return e.x.run.Held() }
 
+// Fill has other users take a share of its memory, or give it back if that is negative.
+func (e Exit) Fill(share float64) { e.x.run.Fill(share) }
+
 // Kill cuts its power, so the others notice only its silence.
 func (e Exit) Kill() {
 	e.x.w.note(e.x.fault(history.PowerLoss))

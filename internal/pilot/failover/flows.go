@@ -90,7 +90,7 @@ func (m *Manager) SendDatagram(now Time, flow session.FlowID, b []byte) error {
 func (s *Session) evicted(now Time, flow session.FlowID) {
 	if s.flows.open[flow] && s.m.carrierOf(flow) == s {
 		s.m.host.Traffic(session.Event{Kind: session.FlowClosed, Flow: flow})
-		if now >= s.flows.logFrom {
+		if !s.m.any(func(o *Session) bool { return now < o.flows.logFrom }) {
 			s.flows.logFrom = now + refusalsEvery
 			s.log(report.Event{Name: report.FlowRefused, Exit: s.exit})
 		}
