@@ -223,6 +223,11 @@ func (m *Machine) play(ctx context.Context, r *Result) (err error) {
 		if s.stopsExit() && slices.Contains(m.plan.ExitHosts, m.host) {
 			tasks.Go(func() error { return m.kill(ctx, i) })
 		}
+		for _, n := range m.plan.crashed(s) {
+			if m.has(n) {
+				tasks.Go(func() error { return m.crash(ctx, n, s) })
+			}
+		}
 		for _, n := range m.plan.starved(s) {
 			if m.has(n) {
 				tasks.Go(func() error { return m.starve(ctx, n, s) })

@@ -19,6 +19,14 @@ func (m *Machine) kill(ctx context.Context, step int) error {
 	if s.Kind == PauseExit {
 		return m.pause(ctx, n, s.At+s.For)
 	}
+	return m.crash(ctx, n, s)
+}
+
+// crash keeps a node down for as long as a step's fault lasts.
+func (m *Machine) crash(ctx context.Context, n Node, s Step) error {
+	if !m.clock.sleepUntil(ctx, s.At) {
+		return nil
+	}
 	p := m.release(n.Name)
 	p.Kill()
 	if !p.expected || !m.clock.sleepUntil(ctx, s.At+s.For) {

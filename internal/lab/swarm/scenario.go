@@ -32,6 +32,8 @@ const (
 	BurnBusiest StepKind = "burn the busiest relays"
 	KillExit    StepKind = "kill the busiest exit"
 	PauseExit   StepKind = "pause the busiest exit"
+	CrashExits  StepKind = "kill every exit"
+	Recover     StepKind = "start the dead exits again"
 	Abuse       StepKind = "let two accounts, a relay and a stranger take all they can"
 	Blackout    StepKind = "black out"
 	// Vanish is a blackout of sessions that are all downloading.
@@ -57,6 +59,8 @@ const (
 	squeezeShare = 0.05
 	// restartGap is the time that a drained node has to come back and settle.
 	restartGap = 8 * time.Second
+	// crashTime is how long the exits stay down when all have been killed.
+	crashTime = 5 * time.Second
 )
 
 // A scenario returns its steps, given when it starts.
@@ -76,6 +80,14 @@ var scenarios = map[string]scenario{
 		}},
 	"kill": {"kill the busiest exit, and nothing else",
 		func(p *Plan, at time.Duration) []Step { return []Step{p.watched(KillExit, at)} }},
+	"overflow": {"kill the busiest exit, and follow its return too; best with so little --exit-memory that the others fill",
+		func(p *Plan, at time.Duration) []Step {
+			return []Step{p.watched(KillExit, at), p.watched(Recover, at+p.Watch)}
+		}},
+	"crash": {"kill every exit at once, and start them again 5 s later",
+		func(p *Plan, at time.Duration) []Step {
+			return []Step{{Kind: CrashExits, At: at, For: crashTime, Until: at + crashTime}, p.watched(Recover, at+crashTime)}
+		}},
 	"pause": {"pause the busiest exit, which to others is like a loss of power",
 		func(p *Plan, at time.Duration) []Step { return []Step{p.watched(PauseExit, at)} }},
 	"power":     {"wait for the last exit's machine to lose power, which is yours to bring about", outside(PowerLoss)},
@@ -133,6 +145,14 @@ func (p *Plan) starved(s Step) []Node {
 		return nil
 	}
 	return p.exits()[:s.Exits]
+}
+
+// crashed returns the exits that s kills all at once.
+func (p *Plan) crashed(s Step) []Node {
+	if s.Kind != CrashExits {
+		return nil
+	}
+	return p.exits()
 }
 
 func outage(kind StepKind, share float64, d time.Duration) func(*Plan, time.Duration) []Step {

@@ -59,7 +59,8 @@ func (w *worker) playStep(ctx context.Context, step int) (err error) {
 	probe := func(ctx context.Context, since time.Duration) {
 		var probes sync.WaitGroup
 		for v, f := range fates {
-			if f == LostAll || (f == LostExit || f == LostSome || f == Relieved || s.Kind == Change) && v.seed%probeEvery == 0 {
+			sampled := f == LostExit || f == LostSome || f == Relieved || s.Kind == Change
+			if f == LostAll || sampled && v.seed%probeEvery == 0 {
 				probes.Go(func() { v.setFate(step, fate{f, true, v.probe(ctx, s, since)}) })
 			}
 		}
@@ -83,7 +84,7 @@ func (v *visit) foresee(s Step, victims []Node) Fate {
 		return Hogging
 	case s.Kind == Hog && v.worker.number == 0:
 		return BesideHogs
-	case s.Kind == RestartExits || s.Kind == RestartRelays:
+	case s.Kind == RestartExits || s.Kind == RestartRelays || s.Kind == CrashExits:
 		return Restarting
 	case s.Kind == Upgrade:
 		return Upgraded
@@ -93,7 +94,7 @@ func (v *visit) foresee(s Step, victims []Node) Fate {
 		return Delayed
 	case s.Kind == Squeeze:
 		return Squeezed
-	case s.Kind == Relieve, s.Kind == Feed:
+	case s.Kind == Relieve, s.Kind == Feed, s.Kind == Recover:
 		return Relieved
 	case s.Kind == Starve && int(v.client.Status().Exit) <= s.Exits:
 		return Starved
@@ -149,6 +150,9 @@ func (w *worker) inflict(ctx context.Context, s Step, victims []Node) (err error
 		w.recordAbsence(history.Pause, victims[0], window{s.At, s.At + s.For})
 	case KillExit:
 		w.recordAbsence(history.Kill, victims[0], window{s.At, s.At + s.For})
+	}
+	for _, n := range w.plan.crashed(s) {
+		w.recordAbsence(history.Kill, n, window{s.At, s.At + s.For})
 	}
 	for _, n := range w.plan.starved(s) {
 		w.recordAbsence(history.Pause, n, s.window())
