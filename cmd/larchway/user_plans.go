@@ -93,6 +93,23 @@ func reportRepeats(cmd *cobra.Command, repeats []authority.Repeat) {
 	}
 }
 
+// unpaid leaves out the accounts for which the command is a repeat under its key. Their other terms may have been changed since.
+func (e *extension) unpaid(a *authority.Authority, users []authority.User) (unpaid []authority.User, _ error) {
+	if e.key == "" {
+		return users, nil
+	}
+	for _, u := range users {
+		has, err := a.HasApplied(u, authority.Change{Text: e.period}, e.key)
+		if err != nil {
+			return nil, err
+		}
+		if !has {
+			unpaid = append(unpaid, u)
+		}
+	}
+	return unpaid, nil
+}
+
 // apply adds the period to each account's expiry, unless that has been done under the same key.
 func (e *extension) apply(cmd *cobra.Command, a *authority.Authority, users []authority.User) error {
 	if err := e.check(users); err != nil {
@@ -116,7 +133,7 @@ func (e *extension) apply(cmd *cobra.Command, a *authority.Authority, users []au
 		}
 	}
 	if repeats > 0 {
-		fmt.Fprintf(cmd.ErrOrStderr(), "%d account(s) have an extension with this key already, and get no more time.\n", repeats)
+		fmt.Fprintf(cmd.ErrOrStderr(), "%d account(s) have an extension with this key already, or had it before the name was given again. They get no more time, and no other change.\n", repeats)
 	}
 	return nil
 }

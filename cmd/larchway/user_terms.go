@@ -97,14 +97,18 @@ A client whose account had run out comes back by itself within about a minute.`,
 		}
 		a.Level = level
 		edit, err := terms()
+		if err != nil {
+			return err
+		}
+		amended, err := e.unpaid(a, users)
 		if err == nil {
-			err = a.Amend(users, edit)
+			err = a.Amend(amended, edit)
 		}
-		for i := 0; i < len(users) && err == nil && cmd.Flags().Changed("expires"); i++ {
-			err = api.DropHold(&a.Registrar, users[i])
+		for i := 0; i < len(amended) && err == nil && cmd.Flags().Changed("expires"); i++ {
+			err = api.DropHold(&a.Registrar, amended[i])
 		}
-		for i := 0; i < len(users) && err == nil && cmd.Flags().Changed("quota"); i++ {
-			err = api.DropLimit(&a.Registrar, users[i])
+		for i := 0; i < len(amended) && err == nil && cmd.Flags().Changed("quota"); i++ {
+			err = api.DropLimit(&a.Registrar, amended[i])
 		}
 		if err == nil && cmd.Flags().Changed("extend") {
 			err = e.apply(cmd, a, users)

@@ -3,6 +3,7 @@ package authority
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"larchway.example/larchway/internal/fleet"
@@ -25,21 +26,46 @@ type Change struct {
 // counts once even if writers that do not know of each other make it. The service's keys are remembered for a day at least, and commands' for good.
 func (a *Registrar) Apply(u User, change Change, key string) (made bool, err error) {
 	err = a.update(func(tx *logdb.Tx) error {
-		row := tx.Row(entry.Accounts, uint64(u.ID))
-		for _, term := range []entry.Field{entry.Expires, entry.Quota} {
-			next := a.addition(term, change, key)
-			past, found := row.Addition(next)
-			if found && past.Check != next.Check {
-				return fmt.Errorf("the account %q has had another change with this key", u.Name)
-			}
-			if found || row.HasStub(next) {
-				return nil
-			}
+		if has, err := a.has(tx, u, change, key); has || err != nil {
+			return err
 		}
 		made = true
 		return a.add(tx, u, change, key)
 	})
 	return made && err == nil, err
+}
+
+// HasApplied reports whether Apply would take a change for a repeat.
+func (a *Registrar) HasApplied(u User, change Change, key string) (has bool, err error) {
+	err = a.view(func(tx *logdb.Tx) error {
+		has, err = a.has(tx, u, change, key)
+		return err
+	})
+	return has, err
+}
+
+// has also looks at the revoked accounts that had the name before, since a command's first run may have meant one of those.
+// The service keeps notes of its own for that.
+func (a *Registrar) has(tx *logdb.Tx, u User, change Change, key string) (bool, error) {
+	meant := []User{u}
+	if !a.inService {
+		meant = append(meant, slices.DeleteFunc(a.holders(tx, u.Name), func(h User) bool { return !h.Revoked || h.isWithdrawn() || byAge(h, u) >= 0 })...)
+	}
+	for _, h := range meant {
+		row := tx.Row(entry.Accounts, uint64(h.ID))
+		for _, term := range []entry.Field{entry.Expires, entry.Quota} {
+			next := a.addition(term, change, key)
+			past, found := row.Addition(next)
+			isOther := found && past.Check != next.Check
+			if isOther && h.ID == u.ID {
+				return false, fmt.Errorf("the account %q has had another change with this key", u.Name)
+			}
+			if found && !isOther || row.HasStub(next) {
+				return true, nil
+			}
+		}
+	}
+	return false, nil
 }
 
 // add makes a change, in place of any with its key.
