@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"larchway.example/larchway/internal/base/statefile"
 	"larchway.example/larchway/internal/fleet/entry"
@@ -68,8 +69,14 @@ func (tx *Tx) consistent() bool {
 		digests.Toggle(sum)
 		delete(live, entry.Ref(ref))
 	}
-	tx.one([]any{&names, &entries, &bodies, &dropped},
-		"SELECT (SELECT count(*) FROM names WHERE substr(name, 1, 1) <> '"+foldedMark+"'), (SELECT count(*) FROM entries), (SELECT count(*) FROM bodies), (SELECT coalesce(max(serial), 0) FROM dropped)")
+	var name string
+	for range tx.each([]any{&name}, "SELECT name FROM names") { // to count millions could outlast a Remote database's patience
+		if !strings.HasPrefix(name, foldedMark) {
+			names++
+		}
+	}
+	tx.one([]any{&entries, &bodies, &dropped},
+		"SELECT (SELECT count(*) FROM entries), (SELECT count(*) FROM bodies), (SELECT coalesce(max(serial), 0) FROM dropped)")
 	return len(live) == 0 && digests == *want && names == named && entries == bodies && dropped == tx.summary.Dropped
 }
 

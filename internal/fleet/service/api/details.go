@@ -19,8 +19,10 @@ type details struct {
 	Hold       hold   `json:"h,omitzero"`
 	IssuedHere bool   `json:"s,omitempty"`
 	// AnyCase says that its name was free in every spelling when it was issued.
-	AnyCase bool   `json:"c,omitempty"`
-	Owner   string `json:"o,omitempty"` // an admin's name
+	AnyCase bool `json:"f,omitempty"`
+	// AnyLatinCase is release 0.5's AnyCase, which holds only for the letters that it compared.
+	AnyLatinCase bool   `json:"c,omitempty"`
+	Owner        string `json:"o,omitempty"` // an admin's name
 	// Protocols is an encoded choice.
 	Protocols string `json:"p,omitempty"`
 }

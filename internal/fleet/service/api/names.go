@@ -4,6 +4,8 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"strings"
+	"unicode"
 
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/fleet/service"
@@ -27,7 +29,7 @@ func holdersOf(r *authority.Registrar, name string) ([]authority.User, error) {
 	for _, holders := range spellings.Others {
 		u, err := holder(holders)
 		// If this spelling's own account is gone, a repeat of its deletion must not reach a twin.
-		mayBeTwin := err == nil && len(spellings.Exact) > 0 && !detailsOf(r, u).AnyCase
+		mayBeTwin := err == nil && len(spellings.Exact) > 0 && !wasFreeAs(detailsOf(r, u), u.Name, spellings.Exact[0].Name)
 		switch {
 		case err != nil || exactIsHeld || mayBeTwin:
 			deleted = append(deleted, revokedOf(holders)...)
@@ -41,6 +43,18 @@ func holdersOf(r *authority.Registrar, name string) ([]authority.User, error) {
 		return slices.Concat(deleted, spellings.Exact), nil
 	}
 	return slices.Concat(deleted, revokedOf(spellings.Exact), meant), nil
+}
+
+// wasFreeAs reports whether an account with some details was issued while another spelling of its name was free.
+// Release 0.5 compared only the letters A to Z, and in a Turkish database not even I.
+func wasFreeAs(d details, name, other string) bool {
+	lower := func(r rune) rune {
+		if r > unicode.MaxASCII || r == 'I' {
+			return r
+		}
+		return unicode.ToLower(r)
+	}
+	return d.AnyCase || d.AnyLatinCase && strings.Map(lower, name) == strings.Map(lower, other)
 }
 
 func revokedOf(users []authority.User) []authority.User {
