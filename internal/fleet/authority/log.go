@@ -17,6 +17,15 @@ func (a *Registrar) During(life string) *Registrar {
 	return &bound
 }
 
+// Reading runs f with a copy of a whose reads all share one transaction.
+func (a *Registrar) Reading(f func(*Registrar) error) error {
+	return a.view(func(tx *logdb.Tx) error {
+		within := *a
+		within.batch = tx
+		return f(&within)
+	})
+}
+
 // Entries returns the whole log, in an entry.Order.
 func (a *Authority) Entries() (signed [][]byte, err error) {
 	if err := a.LogNodes(); err != nil {

@@ -45,12 +45,14 @@ var errOverwritten = fmt.Errorf("%w: another program has written to it", statefi
 type filePool struct {
 	file DB
 
-	mu      sync.Mutex // held from Begin to End
-	sql     *sql.DB    // nil if the file is not open
-	visits  *visits
-	left    os.FileInfo // the file as the pool last knew it; nil before it is first opened
-	writing bool
-	life    int
+	mu       sync.Mutex // held from Begin to End
+	sql      *sql.DB
+	conn     *sql.Conn            // nil if the file is not open
+	prepared map[string]*sql.Stmt // on conn, since parsing a query takes longer than running it
+	visits   *visits
+	left     os.FileInfo // the file as the pool last knew it; nil before it is first opened
+	writing  bool
+	life     int
 }
 
 func (p *filePool) Begin(ctx context.Context, readOnly bool) (_ *sql.Tx, life string, err error) {
@@ -65,11 +67,13 @@ func (p *filePool) Begin(ctx context.Context, readOnly bool) (_ *sql.Tx, life st
 			return nil, "", err
 		}
 	}
-	if p.sql == nil || !p.isAsLeft() {
+	if p.conn == nil || !p.isAsLeft() {
 		return nil, "", errOverwritten
 	}
-	tx, err := p.sql.BeginTx(ctx, &sql.TxOptions{ReadOnly: readOnly})
-	if err != nil {
+	tx, err := p.conn.BeginTx(ctx, &sql.TxOptions{ReadOnly: readOnly})
+	if errors.Is(err, sql.ErrConnDone) {
+		return nil, "", errors.Join(statefile.ErrDamaged, err) // so that it is opened again
+	} else if err != nil {
 		return nil, "", err
 	}
 	_, err = tx.ExecContext(ctx, "PRAGMA schema_version") // which takes a reader's lock
@@ -82,6 +86,18 @@ func (p *filePool) Begin(ctx context.Context, readOnly bool) (_ *sql.Tx, life st
 	}
 	p.writing = !readOnly
 	return tx, strconv.Itoa(p.life), nil
+}
+
+// prepare may be called between Begin and End.
+func (p *filePool) prepare(query string) (*sql.Stmt, error) {
+	if stmt := p.prepared[query]; stmt != nil {
+		return stmt, nil
+	}
+	stmt, err := p.conn.PrepareContext(context.Background(), query)
+	if err == nil {
+		p.prepared[query] = stmt
+	}
+	return stmt, err
 }
 
 // isAsLeft waits for the commands that want the log, and reports whether only they have changed it.
@@ -167,12 +183,12 @@ func (p *filePool) awaitWhole() error {
 func (p *filePool) Writable(*DB) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.sql == nil {
+	if p.conn == nil {
 		return errOverwritten
 	}
 	defer p.file.holdQueue()()
-	_, err := p.sql.Exec("PRAGMA busy_timeout = 0; BEGIN EXCLUSIVE; ROLLBACK")
-	_, restored := p.sql.Exec("PRAGMA busy_timeout = " + lockWait)
+	_, err := p.conn.ExecContext(context.Background(), "PRAGMA busy_timeout = 0; BEGIN EXCLUSIVE; ROLLBACK")
+	_, restored := p.conn.ExecContext(context.Background(), "PRAGMA busy_timeout = "+lockWait)
 	return errors.Join(err, restored)
 }
 
@@ -188,20 +204,27 @@ func (p *filePool) open() error {
 	if err != nil {
 		return err
 	}
-	p.sql.SetMaxOpenConns(1)
-	p.left, p.visits = now, watchVisits(p.file.Path)
+	p.conn, err = p.sql.Conn(context.Background())
+	if err != nil {
+		return errors.Join(err, p.sql.Close())
+	}
+	p.left, p.visits, p.prepared = now, watchVisits(p.file.Path), map[string]*sql.Stmt{}
 	p.life++
 	return nil
 }
 
 func (p *filePool) close() error {
-	if p.sql == nil {
+	if p.conn == nil {
 		return nil
 	}
-	open := p.sql
-	p.sql = nil
+	var err error
+	for _, stmt := range p.prepared {
+		err = errors.Join(err, stmt.Close())
+	}
+	err = errors.Join(err, p.conn.Close(), p.sql.Close())
+	p.conn = nil
 	p.visits.close()
-	return open.Close()
+	return err
 }
 
 func (p *filePool) Close() error {

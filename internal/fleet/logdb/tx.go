@@ -58,7 +58,11 @@ func (tx *Tx) fail(err error) error {
 
 func (tx *Tx) statement(query string) *sql.Stmt {
 	if tx.prepared[query] == nil && tx.err == nil {
-		stmt, err := tx.sql.Prepare(query)
+		prepare := tx.sql.Prepare
+		if file, ok := tx.db.Pool.(*filePool); ok {
+			prepare = file.prepare
+		}
+		stmt, err := prepare(query)
 		tx.prepared[query], _ = stmt, tx.fail(err)
 	}
 	return tx.prepared[query]

@@ -132,13 +132,22 @@ func (s *server) list(c *call) (any, error) {
 // readMatches leaves out an account whose name the service has given again. That one was
 // never confirmed, was lost with the database, and has come back from the one exit that had it.
 func readMatches(r *authority.Registrar, matches []match) (users []authority.User, _ error) {
-	for _, m := range matches {
-		u, err := r.User(m.id)
+	const readAtOnce = 100
+	for some := range slices.Chunk(matches, readAtOnce) {
+		err := r.Reading(func(r *authority.Registrar) error {
+			for _, m := range some {
+				u, err := r.User(m.id)
+				if err != nil {
+					return err
+				}
+				if !isSuperseded(r, u) {
+					users = append(users, u)
+				}
+			}
+			return nil
+		})
 		if err != nil {
 			return nil, err
-		}
-		if !isSuperseded(r, u) {
-			users = append(users, u)
 		}
 	}
 	return users, nil

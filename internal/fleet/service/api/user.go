@@ -132,7 +132,11 @@ func statusAt(now time.Time, u authority.User, d details, used uint64) string {
 }
 
 func charged(a fleet.Account, sum usage.Sum) uint64 {
-	return sum.Charged(a, sheet.HourOf(time.Now()).Month().From)
+	month := sheet.HourOf(time.Now()).Month().From
+	if sum.Last != sheet.Undated && sum.Last < month { // the exit may not have turned the month yet
+		sum.Period = 0
+	}
+	return sum.Charged(a, month)
 }
 
 // WithUse adds what the exits have counted.
