@@ -30,4 +30,9 @@ Commands write to the folder's own log too. Each gives the queue's file the log'
 
 **Cost.** A rebuild waits until the file has been still for 2 s, so that a copy can end. A copy that pauses for longer goes on into the file that was set aside. PostgreSQL is now read whole at each instance's start, as SQLite already was. A mere restart or failover of its server needs no check.
 
+With 200,000 accounts on four cores of a busy machine, a start on PostgreSQL took 0.8 s where it had taken 0.4 to 0.6 s. The first start after an upgrade, which also folds the names, took 1.8 s on either database.
+The longer look made a short read of SQLite three times as slow, 0.48 to 0.57 ms against 0.13 to 0.16, of which most was the parsing of its query. The pool now keeps its statements. In three alternating runs such a read took 0.09 to 0.15 ms of CPU, against 0.15 to 0.23 in release 0.5. Sales one at a time varied more from run to run than between the releases.
+
+**A trial on the real programs.** Four bots paid, read, listed and tried to buy taken names, and checked every answer. Meanwhile the SQLite file was restored 39 times in ten ways, both beside a key and in the network's folder, and PostgreSQL with two instances 24 times in twelve. None of 5,121 payments was lost or doubled, and no answer was wrong.
+
 **Tests.** In internal/fleet/logdb, restore_test.go. On the real programs under load: `TestNoChangeIsLostWhenABackupIsCopiedOverTheFile` and `TestNoChangeIsLostHoweverADumpIsLoaded`.
