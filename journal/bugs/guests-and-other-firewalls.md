@@ -18,7 +18,7 @@ And firewalld still dropped IPv6 that was no reply (`tun-firewalld-guest-global-
 | Keeping every bridge with no route to the local network, which would cover a veth | It cuts off a guest whose gateway is another guest, as with Whonix. |
 | Leaving the mark on every packet that comes in | With `tcp_fwmark_accept`, a stranger's connection would then pass the kill switch. |
 
-**Cost.** A bridged guest is offline under `--tun`, and must be put behind NAT. A macvlan guest, or one that has a device of its own, passes no hook of the machine's, and is another machine.
+**Cost.** A bridged guest is offline under `--tun`, and must be put behind NAT. A guest that has a device of its own passes no hook of the machine's, and is another machine. We thought so of [one on a macvlan](a-macvlan-guest-passed-the-kill-switch.md) too.
 
 **Tests.** `TestAGuestThatIsBridgedToTheUplinkIsKeptIn`, `TestABridgeThatIsMadeAfterTheSwitchWentOnKeepsItsGuestsIn`, `TestAGuestMayHaveAPublicAddress`, `TestRepliesPassAFirewallThatChecksTheWayBack`.
 

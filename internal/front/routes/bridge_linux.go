@@ -88,10 +88,13 @@ func isEtherType(kind uint16) []expr.Any {
 	return meta(expr.MetaKeyPROTOCOL, binary.BigEndian.AppendUint16(nil, kind)...)
 }
 
-func frameGoesTo(p netip.Prefix) []expr.Any {
-	kind := uint16(unix.ETH_P_IP)
+func isFrameOf(p netip.Prefix) []expr.Any {
 	if p.Addr().Is6() {
-		kind = unix.ETH_P_IPV6
+		return isEtherType(unix.ETH_P_IPV6)
 	}
-	return append(isEtherType(kind), destinationIn(p)...)
+	return isEtherType(unix.ETH_P_IP)
 }
+
+func frameGoesTo(p netip.Prefix) []expr.Any { return append(isFrameOf(p), destinationIn(p)...) }
+
+func frameComesFrom(p netip.Prefix) []expr.Any { return append(isFrameOf(p), sourceIn(p)...) }

@@ -91,7 +91,8 @@ func InForce() (on bool, caveat string) {
 	case errors.Is(err, os.ErrPermission) && Blocked():
 		return false, "its routing rules have been changed; checking its firewall needs root"
 	case (keepsIn(firewall) || keepsIn(held)) && l.holdsBridged(&c):
-		return true, ""
+		leak := l.stackedLeak()
+		return leak == "", leak
 	case Blocked():
 		return false, `another program has removed a part of it, and the rest may still block some traffic; run "kill-switch on" or "kill-switch off"`
 	}

@@ -18,7 +18,8 @@
 //
 // The second is a firewall, for sockets that are bound to a real interface: the
 // kernel lets those ignore routes. systemd-resolved's are such. It also covers
-// what the machine forwards for its guests, such as containers.
+// what the machine forwards for its guests, such as containers, and the frames of
+// those that are bridged to an uplink or stacked on one.
 //
 // The machine's owner names its [LANs]. Hosts there, and its containers, are its guests. Every other link is
 // an uplink. The function plan works that out from a snapshot of the machine.

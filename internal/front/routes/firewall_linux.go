@@ -43,10 +43,12 @@ func formerChains() []chain {
 }
 
 func alwaysOut() []rule {
+	return append([]rule{accept("the client's own", isMarked()), accept("loopback", leavesBy("lo"))}, linkUpkeep()...)
+}
+
+// linkUpkeep is what keeps a link alive, which may go to a public address.
+func linkUpkeep() []rule {
 	return []rule{
-		accept("the client's own", isMarked()),
-		accept("loopback", leavesBy("lo")),
-		// What keeps the link alive may go to a public address.
 		accept("DHCP", isProtocol(unix.IPPROTO_UDP), transport(0, 0, dhcpClientPort, 0, dhcpServerPort)),
 		accept("neighbour solicitation", isProtocol(unix.IPPROTO_ICMPV6), transport(0, 135)),
 		accept("neighbour advertisement", isProtocol(unix.IPPROTO_ICMPV6), transport(0, 136)),
@@ -111,10 +113,18 @@ func raiseFirewall(l layout, filterWas string) (string, error) {
 	if err != nil {
 		return filterWas, err
 	}
+	defer raiseStacked(l)
 	return loosenFilter(filterWas, func(note []chain) error {
 		return errors.Join(replace(c, firewall, append(l.chains(), note...)),
 			l.withBridgeChains(func(bridged []chain) error { return replace(c, bridgeFirewall, bridged) }))
 	})
+}
+
+// raiseStacked fails on an older kernel, which is no fault while there are no such guests. stackedLeak tells if there are.
+func raiseStacked(l layout) {
+	if c, err := nftables.New(nftables.WithSockOptions(nft.Widen)); err == nil {
+		_ = replace(c, stackedFirewall, l.stackedChains())
+	}
 }
 
 func lowerFirewall() error {
@@ -122,7 +132,7 @@ func lowerFirewall() error {
 		return err
 	}
 	var c nftables.Conn
-	return errors.Join(replace(&c, firewall, nil), replace(&c, bridgeFirewall, nil))
+	return errors.Join(replace(&c, firewall, nil), replace(&c, bridgeFirewall, nil), replace(&c, stackedFirewall, nil))
 }
 
 var markBytes = binary.NativeEndian.AppendUint32(nil, mark)

@@ -90,6 +90,9 @@ func (g *Guard) report(err error) {
 
 // advise logs each piece of advice once, for as long as it holds.
 func (g *Guard) advise(l layout) {
+	if leak := l.stackedLeak(); leak != "" {
+		l.advice = append(slices.Clone(l.advice), leak)
+	}
 	for _, advice := range l.advice {
 		if !slices.Contains(g.advised, advice) {
 			g.log.Print(advice)

@@ -22,9 +22,9 @@ import (
 // so nothing gets out while the first is being put back. It goes with the socket.
 type heldTable struct {
 	conn   *nftables.Conn
-	socket *netlink.Conn // under it
-	extra  []chain       // what only a running client needs
-	bridge bool          // bridgeHeld has been made too
+	socket *netlink.Conn     // under it
+	extra  []chain           // what only a running client needs
+	made   []*nftables.Table // those of other families than held's
 	// knowsSockets says that the kernel can match a packet by its socket.
 	knowsSockets bool
 }
@@ -50,17 +50,21 @@ func holdTable(l layout, extra ...chain) (*heldTable, error) {
 // mend follows the machine's interfaces.
 func (h *heldTable) mend(l layout) error {
 	_ = h.socket.SetDeadline(time.Now().Add(checkEvery)) // if it is closed, what follows says so
-	return errors.Join(h.refill(held, slices.Concat(l.chains(), unlistedChains(), l.nearChains(), l.outsideChains(h.knowsSockets), markingChains(h.knowsSockets), h.extra)), l.withBridgeChains(h.mendBridged))
+	err := errors.Join(
+		h.refill(held, slices.Concat(l.chains(), unlistedChains(), l.nearChains(), l.outsideChains(h.knowsSockets), markingChains(h.knowsSockets), h.extra)),
+		l.withBridgeChains(func(want []chain) error { return h.mendOther(bridgeHeld, want) }))
+	_ = h.mendOther(stackedHeld, l.stackedChains()) // as in raiseStacked
+	return err
 }
 
-func (h *heldTable) mendBridged(want []chain) error {
-	if !h.bridge {
-		if err := nft.MakeOwned(h.socket, bridgeHeld); err != nil {
+func (h *heldTable) mendOther(table *nftables.Table, want []chain) error {
+	if !slices.Contains(h.made, table) {
+		if err := nft.MakeOwned(h.socket, table); err != nil {
 			return err
 		}
-		h.bridge = true
+		h.made = append(h.made, table)
 	}
-	return h.refill(bridgeHeld, want)
+	return h.refill(table, want)
 }
 
 func (h *heldTable) refill(table *nftables.Table, want []chain) error {

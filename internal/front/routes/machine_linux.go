@@ -30,6 +30,7 @@ type link struct {
 	master     int // the index of the link whose port it is, or zero
 	parent     int // the index of the link that it is stacked on, as a VLAN is, or zero
 	loopback   bool
+	ethernet   bool
 	tap        bool // a local program, such as a virtual machine, reads its frames
 	addrs      []address
 	// far tells where a veth leads.
@@ -86,7 +87,8 @@ func survey(lans LANs, readRoutes func() (*summary, error)) (layout, error) {
 func readLink(listed netlink.Link, addrs []netlink.Addr) link {
 	is := listed.Attrs()
 	l := link{name: is.Name, kind: listed.Type(), index: is.Index, master: is.MasterIndex, loopback: is.Flags&net.FlagLoopback != 0}
-	l.tap = l.kind == "tuntap" && is.EncapType == "ether"
+	l.ethernet = is.EncapType == "ether"
+	l.tap = l.kind == "tuntap" && l.ethernet
 	if is.NetNsID < 0 && l.kind != "veth" {
 		l.parent = is.ParentIndex
 	}
@@ -115,22 +117,31 @@ func isCard(link netlink.Link) bool {
 // leadsOnlyHere reports whether another network namespace has no way out but its veths
 // to this one. That tells a nested container from the host of ours, which may not be readable at all.
 func leadsOnlyHere(namespace int, ours []netlink.Link) bool {
-	theirs, err := whole(func() ([][]byte, error) {
-		request := nl.NewNetlinkRequest(unix.RTM_GETLINK, unix.NLM_F_DUMP)
-		request.AddData(nl.NewIfInfomsg(unix.AF_UNSPEC))
-		request.AddData(nl.NewRtAttr(unix.IFLA_TARGET_NETNSID, nl.Uint32Attr(uint32(namespace))))
-		return request.Execute(unix.NETLINK_ROUTE, unix.RTM_NEWLINK)
-	})
-	return err == nil && len(theirs) > 0 && !slices.ContainsFunc(theirs, func(message []byte) bool {
-		link, err := netlink.LinkDeserialize(nil, message)
-		if err != nil {
-			return true
-		}
+	theirs, err := linksIn(namespace)
+	return err == nil && len(theirs) > 0 && !slices.ContainsFunc(theirs, func(link netlink.Link) bool {
 		is := link.Attrs()
 		return is.Flags&net.FlagUp != 0 && is.Flags&net.FlagLoopback == 0 && !isTunnel(link) && !slices.ContainsFunc(ours, func(our netlink.Link) bool {
 			return our.Type() == "veth" && our.Attrs().NetNsID == namespace && our.Attrs().ParentIndex == is.Index
 		})
 	})
+}
+
+// linksIn lists the links of another network namespace.
+func linksIn(namespace int) (links []netlink.Link, err error) {
+	messages, err := whole(func() ([][]byte, error) {
+		request := nl.NewNetlinkRequest(unix.RTM_GETLINK, unix.NLM_F_DUMP)
+		request.AddData(nl.NewIfInfomsg(unix.AF_UNSPEC))
+		request.AddData(nl.NewRtAttr(unix.IFLA_TARGET_NETNSID, nl.Uint32Attr(uint32(namespace))))
+		return request.Execute(unix.NETLINK_ROUTE, unix.RTM_NEWLINK)
+	})
+	for _, message := range messages {
+		link, err := netlink.LinkDeserialize(nil, message)
+		if err != nil {
+			return nil, err
+		}
+		links = append(links, link)
+	}
+	return links, err
 }
 
 // IsGuest reports whether the client's own packets reach an address by a link of the machine's guests.

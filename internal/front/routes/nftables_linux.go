@@ -161,7 +161,7 @@ func comesFromPort(port uint16) []expr.Any {
 
 func goesTo(p netip.Prefix) []expr.Any { return append(hasVersionOf(p), destinationIn(p)...) }
 
-func comesFrom(p netip.Prefix) []expr.Any { return append(hasVersionOf(p), addressIn(p, 12, 8)...) }
+func comesFrom(p netip.Prefix) []expr.Any { return append(hasVersionOf(p), sourceIn(p)...) }
 
 // ipVersions has the number of each, and what loads a packet's source address.
 var ipVersions = []struct {
@@ -179,8 +179,9 @@ func hasVersionOf(p netip.Prefix) []expr.Any {
 	return meta(expr.MetaKeyNFPROTO, unix.NFPROTO_IPV4)
 }
 
-// destinationIn must follow a match on the version of IP.
+// destinationIn and sourceIn must follow a match on the version of IP.
 func destinationIn(p netip.Prefix) []expr.Any { return addressIn(p, 16, 24) }
+func sourceIn(p netip.Prefix) []expr.Any      { return addressIn(p, 12, 8) }
 
 func addressIn(p netip.Prefix, offset, offsetInIPv6 uint32) []expr.Any {
 	mask := net.CIDRMask(p.Bits(), p.Addr().BitLen())

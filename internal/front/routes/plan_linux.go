@@ -20,6 +20,7 @@ type layout struct {
 	ports       []port
 	guestPorts  []string
 	inContainer bool // as in machine
+	bases       []base
 
 	publicGuests []guestNet
 	// near has the subnets whose packets must not take the device while their own route is missing.
@@ -46,7 +47,7 @@ type defaultWay struct {
 
 // plan decides what each link is for. It makes no system call.
 func plan(lans LANs, m machine) layout {
-	l := layout{routes: m.routes, policies: m.policies, inContainer: m.inContainer}
+	l := layout{routes: m.routes, policies: m.policies, inContainer: m.inContainer, bases: m.bases(lans)}
 	for _, k := range m.links {
 		l.addAddresses(k)
 		if k.kind == "bridge" {
