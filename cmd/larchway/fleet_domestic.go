@@ -78,7 +78,7 @@ func draftDomestic(paths []string, warnings io.Writer) ([]byte, error) {
 		}
 	}
 	if n := len(draft.LeftOut); n > 0 {
-		fmt.Fprintf(warnings, "Private ranges, local names, keywords and regular expressions cannot be listed, so %d left out, such as: %s\n",
+		fmt.Fprintf(warnings, "Private ranges, local names, worldwide top-level domains, keywords and regular expressions cannot be listed, so %d left out, such as: %s\n",
 			n, strings.Join(draft.LeftOut[:min(n, mostNamed)], " "))
 	}
 	text, err := draft.Text()

@@ -29,6 +29,25 @@ var worldwide = strings.Fields(`com net org edu gov int mil info biz name pro mo
 	website tech store cloud live news media social chat blog link google goog youtube gle amazon aws apple microsoft azure
 	ai be cc co fm gg gl im io ly me ms sh to tv us ws`)
 
+// soldWorldwide are further countries' domains whose sites mostly lie elsewhere.
+var soldWorldwide = strings.Fields(`cf eu ga gq la ml nu pw st sx tk vc`)
+
+// regional are the top-level domains of one country or a place in it, besides those of two letters.
+var regional = strings.Fields(`рф рус москва moscow tatar бел қаз укр срб мкд мон бг ελ հայ გე istanbul ist krd
+	中国 中國 政务 公益 广东 佛山 香港 澳門 台湾 台灣 新加坡 한국 ไทย ລາວ भारत বাংলা ලංකා இலங்கை ישראל
+	ایران ايران مصر السعودية امارات عراق سورية سودان عمان قطر البحرين الاردن فلسطين الجزائر المغرب تونس موريتانيا پاکستان مليسيا`)
+
+// isForeignWhole reports whether a domain is a top-level one under which anybody's sites lie. Published lists have
+// some, such as top, and a heading such as Shop reads as one. It stays in the tunnel, and the rest of its list holds.
+func isForeignWhole(domain string) bool {
+	if strings.Contains(domain, ".") {
+		return false
+	}
+	spelt, _ := idna.Punycode.ToUnicode(domain) // on an error it stays as it is
+	isCountrys := len(domain) == 2 && !slices.Contains(soldWorldwide, domain)
+	return !isCountrys && !slices.Contains(regional, spelt)
+}
+
 // unrouted are the ranges that lead to the user's own machine or networks, or nowhere.
 var unrouted = func() (list []netip.Prefix) {
 	for text := range strings.FieldsSeq(`0.0.0.0/8 10.0.0.0/8 100.64.0.0/10 127.0.0.0/8 169.254.0.0/16 172.16.0.0/12
@@ -128,6 +147,9 @@ func (d *Domestic) addName(pattern string) error {
 	if err := checkTopLevel(domain); err != nil {
 		return err
 	}
+	if isForeignWhole(domain) { // which release 0.5 published
+		return nil
+	}
 	d.Names++
 	if isHost {
 		return d.set.addDomain(Direct, domain, exact)
@@ -186,7 +208,8 @@ func checkCover(ranges []netip.Prefix) error {
 
 // A Draft gathers a list of domestic sites from published lists. The zero value is empty.
 type Draft struct {
-	// LeftOut has the entries that stay in the tunnel, since such a list cannot hold them: private ranges and names, keywords and regular expressions.
+	// LeftOut has the entries that stay in the tunnel, since such a list cannot hold them: private ranges and
+	// names, top-level domains that are no one country's, keywords and regular expressions.
 	LeftOut []string
 
 	patterns map[string]bool
@@ -210,6 +233,10 @@ func (d *Draft) addDomain(domain string, sc scope) error {
 	}
 	if err := checkTopLevel(domain); err != nil {
 		return err
+	}
+	if isForeignWhole(domain) {
+		d.LeftOut = append(d.LeftOut, domain)
+		return nil
 	}
 	if sc == exact || sc == listed {
 		domain = "full:" + domain

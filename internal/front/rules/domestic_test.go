@@ -42,8 +42,8 @@ func TestADomesticListCannotSendEverythingDirect(t *testing.T) {
 		}
 		return lines
 	}
-	countries := strings.Fields(`ad ae af ag al am ao ar at au az ba bb bf bg bh bi bj bm bn bo br bs bt bw by bz ca cd cf cg ch ci cl cm cn cr cu cv cy cz
-		de dj dk dm do dz ec ee eg es et eu fi fr ga gd ge gh gr gt hk hr hu id ie`)
+	countries := strings.Fields(`ad ae af ag al am ao ar at au az ba bb bf bg bh bi bj bm bn bo br bs bt bw by bz ca cd ch cg kz ci cl cm cn cr cu cv cy cz
+		de dj dk dm do dz ec ee eg es et uz fi fr tj gd ge gh gr gt hk hr hu id ie`)
 	for list, why := range map[string]string{
 		"0.0.0.0/0": "wider", "0.0.0.0/1": "wider", "::/0": "wider", "2000::/3": "wider", "4.0.0.0/7": "wider", "172.0.0.0/8": "private",
 		"com": "whole world", "io": "whole world", "xyz": "whole world", "sites": "heading", "*": "not a domain", ".": "not a domain",
@@ -100,4 +100,40 @@ func TestTheUsersRulesOutrankTheDomesticList(t *testing.T) {
 	if s.SetDomestic(nil); s.Match(dest.Addr{Name: "bank.ru"}) != Tunnel {
 		t.Error("a list that is off still counts")
 	}
+}
+
+func TestOnlyACountrysTopLevelDomainGoesDirectAsAWhole(t *testing.T) {
+	text, leftOut, err := drafted("server=/top/192.0.2.53\nShop\nbank.shop\ntk\nонлайн\ncn\n中国\nmoscow")
+	if string(text) != "bank.shop\ncn\nmoscow\nxn--fiqs8s\n" || len(leftOut) != 4 || err != nil {
+		t.Errorf("got %q, without %q, %v", text, leftOut, err)
+	}
+	var s Set
+	s.SetDomestic(testkit.Must(ParseDomestic([]byte("bank.shop\ncn\nshop\ntop\n")))) // as release 0.5 would publish it
+	for name, want := range map[string]Action{"bank.shop": Direct, "bank.cn": Direct, "vpn.shop": Tunnel, "news.top": Tunnel} {
+		if got := s.Match(dest.Addr{Name: name}); got != want {
+			t.Errorf("%s gets %d, want %d", name, got, want)
+		}
+	}
+}
+
+func TestANewListMovesNoOpenCall(t *testing.T) {
+	used := make(chan Action, 1)
+	r := &Router{Rules: new(Set), Tunnel: way{Tunnel, used}, Direct: way{Direct, used}}
+	expect := func(socket front.Association, host string, want Action) {
+		t.Helper()
+		socket.Send(testkit.Must(dest.New(host, 4000)), nil)
+		if got := <-used; got != want {
+			t.Errorf("%s went by %d, want %d", host, got, want)
+		}
+	}
+	r.Rules.SetDomestic(testkit.Must(ParseDomestic([]byte("6.0.0.0/8\n"))))
+	call := testkit.Must(r.Associate(t.Context(), nil))
+	for range 2 {
+		expect(call, "5.0.0.1", Tunnel)
+		expect(call, "call.ru", Tunnel)
+		expect(call, "6.0.0.1", Direct)
+		r.Rules.SetDomestic(testkit.Must(ParseDomestic([]byte("5.0.0.0/8\nru\n"))))
+	}
+	expect(call, "6.0.0.2", Tunnel)
+	expect(testkit.Must(r.Associate(t.Context(), nil)), "5.0.0.1", Direct)
 }

@@ -90,10 +90,11 @@ func (r *Router) Dial(ctx context.Context, to dest.Addr) (front.Stream, error) {
 	return r.Tunnel.Dial(ctx, to)
 }
 
-// Associate implements front.Network. Each datagram is routed by itself, so one that
+// Associate implements front.Network. Each peer is routed by itself, so a datagram that
 // goes direct does not depend on the tunnel.
 func (r *Router) Associate(ctx context.Context, receive front.Receiver) (front.Association, error) {
 	a := &association{router: r, tunnel: tunnelPeers{Network: r.Tunnel, rules: r.Rules}}
+	a.tunnel.began = &a.began
 	ctx = context.WithValue(ctx, associationKey{}, a)
 	a.open[Tunnel] = func() (front.Association, error) { return a.tunnel.Associate(ctx, receive) }
 	a.open[Direct] = func() (front.Association, error) { return r.Direct.Associate(ctx, receive) }
@@ -111,6 +112,7 @@ type associationKey struct{}
 type association struct {
 	router *Router
 	tunnel tunnelPeers
+	began  firstWays
 	open   [2]func() (front.Association, error) // by Action
 
 	mu     sync.Mutex
@@ -137,7 +139,7 @@ func (a *association) way(action Action) (front.Association, error) {
 func (a *association) Send(to dest.Addr, p []byte) {
 	if way := a.tunnel.wayBackTo(to.IP); way != nil {
 		way.Send(to, p)
-	} else if action := a.router.match(to); action != Block {
+	} else if action := a.began.actionFor(to, a.router.match); action != Block {
 		if way, err := a.way(action); err == nil {
 			way.Send(to, p)
 		}
