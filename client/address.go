@@ -1,9 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"iter"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/netip"
@@ -21,7 +24,8 @@ import (
 	"larchway.example/larchway/internal/sys/dnsstub"
 )
 
-// These say why a short address gave no link. It is worth trying again only after the first.
+// These say why a short address gave no link. It is worth trying again after the first. An error that wraps the second wraps
+// the first too: a server has answered with no account, as it does for a replaced address, but so does a Wi-Fi portal.
 var (
 	ErrAddressUnreachable = fleet.ErrAddressUnreachable
 	ErrAddressUnknown     = fleet.ErrAddressUnknown
@@ -40,17 +44,47 @@ type addressFetch struct {
 	turn    turn
 }
 
+// link asks each of the host's IP addresses in turn, until one gives a reply that the ticket opens. No other answer
+// settles anything, since the certificate is not checked: it may be a Wi-Fi portal's, or a censor's.
 func (f *addressFetch) link(ctx context.Context, address *fleet.Address) (string, error) {
-	sealed, err := f.get(ctx, address.Folder()+address.Ticket.ReplyPath())
-	if status, ok := errors.AsType[tls.StatusError](err); ok && status == http.StatusNotFound {
-		return "", ErrAddressUnknown
-	} else if err != nil {
-		return "", fmt.Errorf("%w: %w", ErrAddressUnreachable, err)
+	file, err := url.Parse(address.Folder() + address.Ticket.ReplyPath())
+	if err != nil {
+		return "", fmt.Errorf("%w: it is no URL", fleet.ErrInviteDamaged)
 	}
-	reply, err := address.Ticket.OpenReply(sealed)
+	var failure error
+	for ip, err := range f.addressesOf(ctx, file.Hostname()) {
+		var reply fleet.AddressReply
+		if err == nil {
+			reply, err = f.ask(ctx, ip, file, address.Ticket)
+		}
+		if err == nil {
+			return linkIn(reply)
+		}
+		if failure == nil || errors.Is(err, ErrAddressUnknown) {
+			failure = err
+		}
+		if ctx.Err() != nil {
+			break
+		}
+	}
+	return "", fmt.Errorf("%w: %w", ErrAddressUnreachable, failure)
+}
+
+func (f *addressFetch) ask(ctx context.Context, ip netip.Addr, file *url.URL, ticket fleet.Ticket) (reply fleet.AddressReply, err error) {
+	sealed, err := f.get(ctx, ip, file)
+	if status, ok := errors.AsType[tls.StatusError](err); ok && status == http.StatusNotFound {
+		return reply, ErrAddressUnknown
+	} else if err != nil {
+		return reply, err
+	}
+	if reply, err = ticket.OpenReply(sealed); err != nil {
+		return reply, ErrAddressUnknown
+	}
+	return reply, nil
+}
+
+func linkIn(reply fleet.AddressReply) (string, error) {
 	switch {
-	case err != nil:
-		return "", fmt.Errorf("%w (%w)", ErrAddressUnknown, err)
 	case reply.Lapse != fleet.NoLapse:
 		return "", fleet.LapseError(reply.Lapse)
 	case reply.Link == "":
@@ -63,21 +97,16 @@ func (f *addressFetch) link(ctx context.Context, address *fleet.Address) (string
 	return invite.String(), nil
 }
 
-func (f *addressFetch) get(ctx context.Context, file string) ([]byte, error) {
-	u, err := url.Parse(file)
-	if err != nil {
-		return nil, errors.New("it is no URL")
-	}
-	port, err := net.LookupPort("tcp", portOrScheme(u))
+func (f *addressFetch) get(ctx context.Context, ip netip.Addr, file *url.URL) ([]byte, error) {
+	port, err := net.LookupPort("tcp", portOrScheme(file))
 	if err != nil {
 		return nil, err
 	}
-	ip, err := f.lookUp(ctx, u.Hostname())
-	if err != nil {
-		return nil, err
-	}
-	if routes, _ := f.uplinks.Routes([]netip.Addr{ip}); len(routes[ip]) > 0 && routes[ip][0].Via.IsValid() {
-		ip = routes[ip][0].Via
+	routes, _ := f.uplinks.Routes([]netip.Addr{ip})
+	if ways, known := routes[ip]; known && len(ways) == 0 {
+		return nil, errors.New("this device has no route to its server") // which is no reason to spend a dial
+	} else if known && ways[0].Via.IsValid() {
+		ip = ways[0].Via
 	}
 	unanswered, done, err := f.turn(ctx)
 	if err != nil {
@@ -89,7 +118,7 @@ func (f *addressFetch) get(ctx context.Context, file string) ([]byte, error) {
 	keepOn := context.AfterFunc(unanswered, cancel)
 	target := carrier.Target{Addr: netip.AddrPortFrom(ip, uint16(port)), Kind: carrier.TLS, AnyCertificate: true}
 	options := carrier.Options{Control: f.uplinks.Control, LocalAddr: f.uplinks.LocalAddr, Answered: func() { keepOn() }, Lean: true}
-	sealed, err := tls.Get(ctx, target, options, file, fleet.MaxAddressReply)
+	sealed, err := tls.Get(ctx, target, options, file.String(), fleet.MaxAddressReply)
 	if err != nil && ctx.Err() != nil {
 		return nil, errors.New("its server does not answer")
 	}
@@ -103,28 +132,56 @@ func portOrScheme(u *url.URL) string {
 	return u.Scheme
 }
 
-// lookUp asks one question at a time, where the system's resolver would open several flows at once.
-func (f *addressFetch) lookUp(ctx context.Context, host string) (netip.Addr, error) {
-	if ip, err := netip.ParseAddr(host); err == nil {
-		return ip, nil
+// addressesOf yields a host's addresses, or why it has none of a family. It yields something at least once.
+// It asks one question at a time, where the system's resolver would open several flows at once.
+func (f *addressFetch) addressesOf(ctx context.Context, host string) iter.Seq2[netip.Addr, error] {
+	return func(yield func(netip.Addr, error) bool) {
+		yieldAll := func(ips []netip.Addr) bool {
+			// A caller with a deadline may not get to the last, which must then come sooner another time.
+			rest := ips[min(1, len(ips)):]
+			rand.Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
+			return !slices.ContainsFunc(ips, func(ip netip.Addr) bool { return !yield(ip, nil) })
+		}
+		if ip, err := netip.ParseAddr(host); err == nil {
+			yield(ip, nil)
+			return
+		}
+		if ips := dnsstub.InHostsFile(ctx, host); len(ips) > 0 {
+			yieldAll(ips)
+			return
+		}
+		ipv4, err := f.lookUp(ctx, host, dnsmessage.TypeA)
+		if err != nil {
+			yield(netip.Addr{}, err)
+			return
+		}
+		if !yieldAll(ipv4) || len(ipv4) > 0 && f.uplinks.Unreachable(anyIPv6) {
+			return
+		}
+		ipv6, err := f.lookUp(ctx, host, dnsmessage.TypeAAAA)
+		if len(ipv6) == 0 {
+			yield(netip.Addr{}, cmp.Or(err, dnsstub.NotFound(host, true)))
+			return
+		}
+		yieldAll(ipv6)
 	}
-	if ips := dnsstub.InHostsFile(ctx, host); len(ips) > 0 {
-		return ips[0], nil
-	}
+}
+
+// anyIPv6 is an address for documentation, which only a default route leads to. Nothing is sent there.
+var anyIPv6 = netip.MustParseAddr("2001:db8::1")
+
+// lookUp takes no one server's word that a name does not exist.
+func (f *addressFetch) lookUp(ctx context.Context, host string, kind dnsmessage.Type) ([]netip.Addr, error) {
 	err := errors.New("this device has no name server")
 	for _, server := range dnsstub.System().Servers {
 		var answer dnsstub.Answer
-		answer, err = dnsstub.Ask(ctx, f.dialResolver, server, host, dnsmessage.TypeA, dnsstub.UsualTimeout)
-		if err == nil && answer.Exists && len(answer.Addrs) == 0 {
-			answer, err = dnsstub.Ask(ctx, f.dialResolver, server, host, dnsmessage.TypeAAAA, dnsstub.UsualTimeout)
+		answer, err = dnsstub.Ask(ctx, f.dialResolver, server, host, kind, dnsstub.UsualTimeout)
+		if err == nil && answer.Exists {
+			return answer.Addrs, nil
 		}
-		if err == nil && len(answer.Addrs) == 0 {
-			return netip.Addr{}, dnsstub.NotFound(host, answer.Exists)
-		} else if err == nil {
-			return answer.Addrs[0], nil
-		}
+		err = cmp.Or(err, dnsstub.NotFound(host, false))
 	}
-	return netip.Addr{}, fmt.Errorf("looking up %s: %w", host, err)
+	return nil, fmt.Errorf("looking up %s: %w", host, err)
 }
 
 func (f *addressFetch) dialResolver(ctx context.Context, network, address string) (net.Conn, error) {

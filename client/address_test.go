@@ -167,3 +167,42 @@ func TestFetchesWithNoStateFolderShareOneCount(t *testing.T) {
 		t.Errorf("%d fetches within a second", requests.Load())
 	}
 }
+
+func TestAStrangersAnswerIsNotFinal(t *testing.T) {
+	t.Parallel()
+	for _, code := range []int{http.StatusOK, http.StatusNotFound} {
+		address := serveAddress(t, func(w http.ResponseWriter, _ *http.Request) { http.Error(w, "Please log in", code) })
+		if _, err := FetchInvite(t.Context(), Config{Invite: address}); !errors.Is(err, ErrAddressUnreachable) {
+			t.Errorf("after %d: %v", code, err)
+		}
+	}
+}
+
+func TestEveryAddressOfAHostIsTried(t *testing.T) {
+	t.Parallel()
+	config := behindAName(t, serveAddress(t, sayExpired), func(bool) bool { return true })
+	names := testkit.Must(net.ListenPacket("udp", "127.0.0.1:0"))
+	defer names.Close()
+	config.DialResolver = func(context.Context, string, string) (net.Conn, error) {
+		return net.Dial("udp", names.LocalAddr().String())
+	}
+	go func() {
+		var m dnsmessage.Message
+		query := make([]byte, 512)
+		for {
+			n, from, err := names.ReadFrom(query)
+			if err != nil || m.Unpack(query[:n]) != nil {
+				return
+			}
+			m.Response, m.Additionals = true, nil
+			for _, last := range []byte{2, 3, 1} { // only the last has a server
+				head := dnsmessage.ResourceHeader{Name: m.Questions[0].Name, Class: dnsmessage.ClassINET}
+				m.Answers = append(m.Answers, dnsmessage.Resource{Header: head, Body: &dnsmessage.AResource{A: [4]byte{127, 0, 0, last}}})
+			}
+			_, _ = names.WriteTo(testkit.Must(m.Pack()), from)
+		}
+	}()
+	if _, err := FetchInvite(t.Context(), config); !errors.As(err, new(fleet.LapseError)) {
+		t.Error(err)
+	}
+}

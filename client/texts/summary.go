@@ -68,10 +68,10 @@ func (l *Language) LinkError(err error) string {
 	switch {
 	case errors.Is(err, fleet.ErrInviteDamaged):
 		return l.Text("link_damaged")
-	case errors.Is(err, fleet.ErrAddressUnreachable):
-		return l.Text("link_unreachable") + "\n" + err.Error()
 	case errors.Is(err, fleet.ErrAddressUnknown):
 		return l.Text("link_unknown")
+	case errors.Is(err, fleet.ErrAddressUnreachable):
+		return l.Text("link_unreachable") + "\n" + err.Error()
 	case errors.As(err, &lapse):
 		return l.Text(LapseKey(fleet.Lapse(lapse))) + "\n" + l.Text("account_ask")
 	}

@@ -154,7 +154,7 @@ func (a Address) Folder() string { return a.Base + a.Ticket.Locator.String() + "
 // These say why an address has given a client no link.
 var (
 	ErrAddressUnreachable = errors.New("the address cannot be fetched just now")
-	ErrAddressUnknown     = errors.New("the address leads to no account: it may have been replaced, so ask for the new one")
+	ErrAddressUnknown     = errors.New("a server answers with no account; unless a Wi-Fi log-in page or a block is in the way, the address has been replaced, so ask for the new one")
 )
 
 // IsAddressError reports whether err is one of those, or a LapseError.

@@ -11,7 +11,9 @@ import (
 var (
 	webPattern = regexp.MustCompile(`(?i)https?://`)
 	// placePattern is a host, perhaps a port, and the slash after them.
-	placePattern = regexp.MustCompile(`(?i)^(\[[0-9a-f:.]+\]|[a-z0-9.-]+)(:[0-9]+)?/`)
+	placePattern = regexp.MustCompile(`(?i)^(\[[0-9a-f:.]+\]|[a-z0-9._-]+)(:[0-9]+)?/`)
+	// innerSchemePattern ends a segment that is no folder, but the start of an address which follows another URL.
+	innerSchemePattern = regexp.MustCompile(`(?i)https?:$`)
 	// nearTicketPattern is a word that was most likely an address before it was mistyped or cut short.
 	nearTicketPattern = regexp.MustCompile(`(?i)https?://\S+/[a-z0-9]{24}`)
 	// redirected undoes what mail programs and social networks do to an address that they put in a link of their own.
@@ -101,10 +103,29 @@ func addressAt(scheme, text string) *Address {
 			}
 			return &Address{base, ticket}
 		}
-		if url.PathEscape(segment) != segment {
+		folder, ok := spellFolder(segment)
+		if !ok {
 			return nil
 		}
-		base += segment + "/"
+		base += folder + "/"
+	}
+	return nil
+}
+
+// spellFolder returns a folder's name as a URL has it. Browsers and chat programs show the letters of other alphabets unescaped.
+func spellFolder(segment string) (_ string, ok bool) {
+	name, err := url.PathUnescape(segment)
+	if err != nil || innerSchemePattern.MatchString(segment) || strings.ContainsAny(segment, `?#"<`) {
+		return "", false
+	}
+	return (&url.URL{Path: name}).EscapedPath(), true
+}
+
+// CheckAddressBase returns an error unless clients would read the addresses that begin with a URL.
+func CheckAddressBase(base string) error {
+	example := Address{Base: base}
+	if found := findAddress(example.String()); found == nil || !strings.EqualFold(found.Base, base) {
+		return fmt.Errorf("clients could not read addresses that begin with %s; use only letters, digits and hyphens in its host and folders", base)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/url"
@@ -30,7 +31,7 @@ type Download struct{ Label, URL string }
 func (p Pages) Validate() error {
 	const mostDownloads, longestLabel = 16, 100
 	if p.Host != (fleet.Mirror{}) {
-		if err := p.Host.Validate(); err != nil {
+		if err := cmp.Or(p.Host.Validate(), fleet.CheckAddressBase(p.Host.URL)); err != nil {
 			return err
 		}
 	}
