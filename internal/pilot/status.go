@@ -131,7 +131,9 @@ func (p *Pilot) exitIsSilent(t *failover.Session) bool {
 }
 
 func (p *Pilot) connected() string {
-	if p.pool.Any(func(c *pool.Carrier) bool { return c.Alive() && c.Route.Device != "" }) {
+	byDefault := p.pool.Any(func(c *pool.Carrier) bool { return c.Alive() && c.Route.Device == "" })
+	byAnother := p.pool.Any(func(c *pool.Carrier) bool { return c.Alive() && c.Route.Device != "" })
+	if byAnother && !byDefault {
 		return "Connected through another interface, because the default route leads nowhere."
 	}
 	if p.situation(p.now).UDPBlocked() {

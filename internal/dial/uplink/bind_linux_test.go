@@ -88,3 +88,34 @@ route add default via 198.51.100.1 metric 700`))
 		return nil
 	}))
 }
+
+// Nobody is told of such uplinks, so nobody would close a bound socket when the VPN is back.
+func TestUplinksUnderAVPNBindNoLaterSocket(t *testing.T) {
+	ns, err := netns.New()
+	if err != nil {
+		t.Skip(err)
+	}
+	defer netns.Close(ns)
+	defer func(was string) { routeTable = was }(routeTable)
+	routeTable = "/proc/thread-self/net/route"
+	testkit.Check(t, ns.IP(`link add cable up type bridge
+link add wifi up type bridge
+link add vpn up type bridge
+address add 192.0.2.2/24 dev cable
+address add 198.51.100.2/24 dev wifi
+address add 10.8.0.2/24 dev vpn
+route add default via 192.0.2.1 metric 100
+route add default via 198.51.100.1 metric 600
+route add 128.0.0.0/1 dev vpn`))
+	var f Finder
+	relay := netip.MustParseAddr("203.0.113.1")
+	for _, change := range []string{"link set vpn up", "link del cable\nlink del vpn"} {
+		testkit.Check(t, ns.IP("%s", change))
+		testkit.Check(t, ns.Do(func() error {
+			if routes, _ := f.Routes([]netip.Addr{relay}); len(routes[relay]) != 1 || f.bind(routes[relay][0]).Device != "" {
+				t.Errorf("after %q, the ways are %v, or a socket is bound", change, routes[relay])
+			}
+			return nil
+		}))
+	}
+}

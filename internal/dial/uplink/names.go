@@ -13,6 +13,14 @@ type Names []string
 // maxLinkName is the kernel's limit.
 const maxLinkName = 15
 
+// Split takes apart the names that have spaces or commas between them, which no link's has within it.
+func (names Names) Split() Names {
+	if split := strings.Fields(strings.ReplaceAll(strings.Join(names, " "), ",", " ")); len(split) > 0 {
+		return split
+	}
+	return nil
+}
+
 // Check returns an error for a name that no link can have.
 func (names Names) Check() error {
 	for _, name := range names {

@@ -31,7 +31,8 @@ type Finder struct {
 	Prefix netip.Prefix
 	// NoPrefix is when the name server last said that there is none.
 	NoPrefix time.Time
-	// Several says that the machine has had more than one uplink, or is expected to.
+	// Several says that Routes has returned more than one way to an address, or is expected to. Sockets are then bound to
+	// their uplinks, and whoever has seen those ways must close them when a VPN takes over. Uplinks under a VPN do not count.
 	Several bool
 	// VPNs names the interfaces that are tunnels, though they do not look it. No dial goes round one.
 	VPNs Names
@@ -55,11 +56,11 @@ func (f *Finder) Routes(addrs []netip.Addr) (routes map[netip.Addr][]dial.Route,
 		return routes, false
 	}
 	reached, others := false, f.defaultUplinks(2)
-	f.Several = f.Several || len(others) > 1
 	for _, addr := range addrs {
 		source, err := f.source(addr)
 		if err == nil {
 			reached, routes[addr] = true, append([]dial.Route{{Source: source}}, besides(others, source, addr)...)
+			f.Several = f.Several || len(routes[addr]) > 1
 		} else if noRoute(err) {
 			routes[addr] = nil
 		}

@@ -60,3 +60,11 @@ func TestAVPNIsNotBypassed(t *testing.T) {
 		t.Errorf("beside a tunnel: %v", got)
 	}
 }
+
+func TestNamesMayHaveSpacesBetweenThem(t *testing.T) {
+	for _, typed := range []Names{{"br-lan", " wg*"}, {"br-lan wg*"}, {"br-lan", "wg*\r", ""}} {
+		if names := typed.Split(); len(names) != 2 || names.Check() != nil || !names.Has("br-lan") || !names.Has("wg0") {
+			t.Errorf("%q gives %q", typed, names)
+		}
+	}
+}
