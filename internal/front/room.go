@@ -27,6 +27,19 @@ const (
 // ErrCrowded is the error for a connection that the client has no room to serve.
 var ErrCrowded = errors.New("too many open connections")
 
+// A Control is called on a socket before it is used, as in [net.Dialer].
+type Control = func(network, address string, c syscall.RawConn) error
+
+// Both returns a Control that calls two, of which the first may be nil.
+func Both(first, second Control) Control {
+	if first == nil {
+		return second
+	}
+	return func(network, address string, c syscall.RawConn) error {
+		return errors.Join(first(network, address, c), second(network, address, c))
+	}
+}
+
 // SpareDescriptors is a Control function for the sockets that applications cause.
 // It refuses one whose descriptor the client may need.
 func SpareDescriptors(_, _ string, raw syscall.RawConn) error {

@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"strings"
 	"syscall"
 
@@ -146,6 +147,7 @@ func (f *clientFlags) read(args []string) (err error) {
 	if f.Domestic && f.ruleFlags.tunnelOnly {
 		return errors.New("--domestic adds nothing to --tunnel-only, with which all that you do not name goes direct already")
 	}
+	f.LANs, f.VPNs = f.LANs.Split(), uplink.Names(f.VPNs).Split()
 	if f.LANs != nil && !f.WholeDevice {
 		return errors.New("--lan needs --tun; to share the proxy port, give --listen and a password")
 	}
@@ -207,10 +209,19 @@ func (f *clientFlags) readInvite(args []string) (err error) {
 	case f.inviteFile != "":
 		f.Invite, err = readSecret(f.inviteFile)
 		f.Standing = f.inviteFile != "-"
+		if isRereadable(f.inviteFile) {
+			f.InviteFile = f.inviteFile
+		}
 	default:
 		f.Invite, f.Standing = os.Getenv(daemon.InviteVariable), true
 	}
 	return err
+}
+
+// isRereadable is false of a pipe, and of the copy of a file that systemd makes for each start.
+func isRereadable(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.Mode().IsRegular() && filepath.Dir(path) != os.Getenv("CREDENTIALS_DIRECTORY")
 }
 
 func (f *clientFlags) readDNS() (err error) {

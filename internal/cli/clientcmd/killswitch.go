@@ -1,6 +1,7 @@
 package clientcmd
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -25,12 +26,12 @@ print "on" if all traffic is kept in, and "off" if not. Only root can check all 
 		ValidArgs: []string{"on", "off"},
 		Args:      cobra.MatchAll(cobra.MaximumNArgs(1), cobra.OnlyValidArgs),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if err := checkLANs(lans); err != nil {
-				return err
-			}
-			switch {
+			lans = lans.Split()
+			switch err := checkLANs(lans); {
 			case len(args) > 0 && args[0] == "on":
-				return routes.Block(lans...)
+				return block(lans)
+			case err != nil:
+				return err
 			case len(args) > 0:
 				return routes.Unblock()
 			}
@@ -48,6 +49,17 @@ print "on" if all traffic is kept in, and "off" if not. Only root can check all 
 	}
 	addLANFlag(cmd, &lans, "with on, let the hosts on this `INTERFACE` reach each other, as the client's --lan does")
 	return cmd
+}
+
+// block turns the switch on in spite of a bad name, since at boot nobody reads the error before traffic leaves.
+func block(lans routes.LANs) error {
+	err := routes.Block(lans...)
+	if bad := checkLANs(lans); bad != nil && err == nil {
+		return fmt.Errorf("%w; the kill switch is on all the same", bad)
+	} else if bad != nil {
+		return errors.Join(bad, err)
+	}
+	return err
 }
 
 func addLANFlag(cmd *cobra.Command, lans *routes.LANs, usage string) {

@@ -3,12 +3,10 @@
 package core
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"log"
 	"net/netip"
-	"syscall"
 
 	"golang.zx2c4.com/wireguard/tun"
 
@@ -42,7 +40,7 @@ type Core struct {
 	config Config
 	router *rules.Router
 	names  *names.Resolver
-	client *client.Client
+	client *awaitedClient
 
 	// These are set by OpenDevice.
 	system system.System
@@ -50,13 +48,23 @@ type Core struct {
 	mtu    int
 }
 
-// New returns a Core with no device. It carries nothing before Attach.
+// New returns a Core with no device. Its tunnel has an outage until Attach.
 func New(config Config) *Core {
-	return &Core{
+	c := &Core{
 		config: config,
+		client: &awaitedClient{came: make(chan struct{})},
 		router: &rules.Router{Rules: config.Rules},
 		names:  &names.Resolver{Rules: config.Rules, DNS: config.DNS, Services: config.Services, RealAddresses: config.RealAddresses, Settings: dnsstub.System},
 	}
+	c.router.Tunnel, c.names.Exit = front.Tunnel{Client: c.client}, c.client
+	c.names.Connected = func() bool { return carries(c.client.Status().State) }
+	c.setDirect(front.SpareDescriptors, c.router.Permit)
+	return c
+}
+
+// carries reports whether the tunnel works in a state, however well.
+func carries(state report.State) bool {
+	return state == report.Connected || state == report.NoStandby || state == report.Limited
 }
 
 // OpenDevice opens the system's device, and sets in config what keeps the
@@ -71,8 +79,9 @@ func (c *Core) OpenDevice(ctx context.Context, sys system.System, config *client
 		return err
 	}
 	c.system, c.mtu, c.router.Searched = sys, mtu, true
+	c.setDirect(front.Both(front.SpareDescriptors, sys.Protect), c.permit)
 	c.names.Settings = func() dnsstub.Settings { return settingsOf(sys) }
-	config.Control, config.DialResolver = both(config.Control, sys.Protect), c.names.DialServer
+	config.Control, config.DialResolver = front.Both(config.Control, sys.Protect), c.names.DialServer
 
 	key, path, err := sys.Secret(ctx)
 	if err == nil && key != nil {
@@ -92,29 +101,17 @@ func (c *Core) OpenDevice(ctx context.Context, sys system.System, config *client
 	return nil
 }
 
-type control = func(network, address string, c syscall.RawConn) error
-
-func both(first, second control) control {
-	if first == nil {
-		return second
-	}
-	return func(network, address string, c syscall.RawConn) error {
-		return errors.Join(first(network, address, c), second(network, address, c))
-	}
-}
-
-// Attach makes the Core carry its traffic through a client.
-func (c *Core) Attach(to *client.Client) {
-	direct := front.Direct{Control: front.SpareDescriptors, Permit: c.router.Permit, LookUp: c.names.LookUpDirect}
-	if c.system != nil {
-		direct.Control, direct.Permit = both(direct.Control, c.system.Protect), c.permit
-	}
+func (c *Core) setDirect(control front.Control, permit func(context.Context, dest.Addr, netip.Addr) error) {
+	direct := front.Direct{Control: control, Permit: permit, LookUp: c.names.LookUpDirect}
 	if c.config.Guard != nil {
 		direct = c.config.Guard(direct)
 	}
-	c.client, c.names.Exit = to, to
-	c.names.Connected = func() bool { return to.Status().State == report.Connected }
-	c.router.Tunnel, c.router.Direct = front.Tunnel{Client: to}, direct
+	c.router.Direct = direct
+}
+
+// Attach makes the Core carry its traffic through a client. It may come after Serve.
+func (c *Core) Attach(to *client.Client) {
+	c.client.attach(to)
 }
 
 // Router returns the network that applies the rules.
@@ -137,16 +134,18 @@ var (
 // permit checks where a name has led. The client dials from this machine,
 // and so would take a guest past the loopback interface and the firewall.
 func (c *Core) permit(ctx context.Context, to dest.Addr, addr netip.Addr) error {
-	switch {
+	switch err := c.router.Permit(ctx, to, addr); {
+	case err != nil: // it will not be dialled from here, as a censor's forged address is not
+		return err
 	case names.IsStandIn(addr):
 		return errStandIn
 	case device.ForGuest(ctx) && c.names.Bypass.IsOwn(addr):
 		return errOwnMachine
 	case device.ForGuest(ctx) && c.names.LANs != nil && to.Name == "" && c.names.LANs.IsNear(addr),
 		device.ForGuest(ctx) && to.Name != "" && c.names.KeepsFromGuests(addr):
-		return cmp.Or(c.router.Permit(ctx, to, addr), errNear)
+		return errNear
 	}
-	return c.router.Permit(ctx, to, addr)
+	return nil
 }
 
 // Serve carries the device's traffic until ctx ends, when it returns nil, or the device fails.
@@ -163,7 +162,7 @@ func (c *Core) Serve(ctx context.Context) error {
 func (c *Core) deviceServer(mtu int) *device.Server {
 	return &device.Server{
 		Network: c.router, Tunnel: c.router.Tunnel, Exit: c.client, Names: c.names, MTU: mtu,
-		HTTP3: c.config.HTTP3, RollFile: c.config.RollFile, MaxConns: front.ConnsPerStream * c.client.StreamLimit(),
+		HTTP3: c.config.HTTP3, RollFile: c.config.RollFile, MaxConns: func() int { return front.ConnsPerStream * c.client.StreamLimit() },
 	}
 }
 

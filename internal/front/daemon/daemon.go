@@ -35,6 +35,8 @@ type Config struct {
 	Invite string // empty for the one remembered in StateDir
 	// Standing says that Invite is from a file or variable, which a restart reads again by itself.
 	Standing bool
+	// InviteFile is that file, if the next start will read the very same one.
+	InviteFile string
 
 	StateDir    string
 	EventsFile  string // empty for none
@@ -119,7 +121,8 @@ func Run(ctx context.Context, config Config) (err error) {
 		if whole, err = captureDevice(ctx, shared, config, &clientConfig); err != nil {
 			return err
 		}
-		defer func() { err = errors.Join(err, whole.close()) }()
+		defer func() { err = errors.Join(err, whole.close(err != nil)) }()
+		ctx = whole.serve(ctx) // before the fetch of a short address, whose look-up may pass through it
 	}
 	keeper, err := startClient(ctx, clientConfig, config.Log)
 	if keeper == nil {
@@ -157,7 +160,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	page.ShowDomestic(sites)
 	room := front.Listener{Most: front.ConnsPerStream * c.StreamLimit(), Crowded: crowd.note}
 	var ends outcomes
-	local := address.serveProofs(ends.serve(takeInvites(keeper, page, address.Key), config.Password))
+	local := address.serveProofs(ends.serve(takeInvites(keeper, config, page, address.Key), config.Password))
 	fronts.Go(func() { room.Serve(ctx, listeners[0], ends.track(proxy.Handler(network, config.Password, local))) })
 	if devices != nil {
 		fronts.Go(func() { devices.Serve(ctx, c) })
@@ -171,7 +174,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	fronts.Go(func() { watch(ctx, current, news, page, config.Log) })
 	if whole != nil {
 		config.Log.Printf("the whole device goes through %s; if this client is killed, the machine stays offline until %q", routes.Device, config.Unblock)
-		return whole.serve(ctx)
+		_ = whole.served() // which close reports
 	}
 	<-ctx.Done()
 	return nil

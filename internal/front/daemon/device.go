@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"time"
 
@@ -25,15 +26,16 @@ type wholeDevice struct {
 	routes.Host
 	core   *core.Core
 	config Config
-	// unblock says whether close turns the kill switch off. A start that fails
-	// leaves it as it was found, and once serving only a stop on request lifts it.
-	unblock bool
+	// wasBlocked says that the kill switch was on before the client began.
+	wasBlocked  bool
+	stopServing context.CancelFunc
+	served      func() error // waits for the end of that
 }
 
 var _ core.Gateway = (*wholeDevice)(nil)
 
 func captureDevice(ctx context.Context, shared *core.Core, config Config, clientConfig *client.Config) (*wholeDevice, error) {
-	w := &wholeDevice{core: shared, config: config, unblock: !routes.Blocked()}
+	w := &wholeDevice{core: shared, config: config, wasBlocked: routes.Blocked()}
 	err := shared.OpenDevice(ctx, w, clientConfig)
 	if err == nil {
 		return w, nil
@@ -41,7 +43,7 @@ func captureDevice(ctx context.Context, shared *core.Core, config Config, client
 	if w.Guard != nil {
 		err = errors.Join(err, w.Guard.Close())
 	}
-	if w.unblock && routes.Blocked() {
+	if !w.wasBlocked && routes.Blocked() {
 		err = errors.Join(err, routes.Unblock())
 	}
 	return nil, err
@@ -92,20 +94,29 @@ func standInFile(stateDir string) (string, error) {
 	return filepath.Join(dir, fmt.Sprintf("larchway-names-%08x", crc32.ChecksumIEEE([]byte(state)))), os.MkdirAll(dir, 0o700)
 }
 
-func (w *wholeDevice) serve(ctx context.Context) error {
-	err := w.core.Serve(ctx)
-	w.unblock = err == nil && !w.config.StayBlocked
-	if err != nil {
-		return fmt.Errorf("%s failed: %w", routes.Device, err)
-	}
-	return nil
+// serve carries the device's traffic in the background. The context that it returns ends with ctx, or if the device fails.
+func (w *wholeDevice) serve(ctx context.Context) context.Context {
+	ctx, w.stopServing = context.WithCancel(ctx)
+	ended := make(chan error, 1)
+	go func() {
+		defer w.stopServing()
+		ended <- w.core.Serve(ctx)
+	}()
+	w.served = sync.OnceValue(func() error { return <-ended })
+	return ctx
 }
 
-func (w *wholeDevice) close() error {
+// close lifts the kill switch after a stop on request, and after a start that failed and had not found it on.
+func (w *wholeDevice) close(startFailed bool) error {
+	w.stopServing()
+	failure := w.served()
 	err := w.Guard.Close()
 	w.core.Close()
-	if w.unblock {
-		return routes.Unblock()
+	switch {
+	case failure != nil:
+		return errors.Join(fmt.Errorf("%s failed: %w", routes.Device, failure), err)
+	case w.config.StayBlocked, startFailed && w.wasBlocked:
+		return err
 	}
-	return err
+	return routes.Unblock()
 }

@@ -68,7 +68,7 @@ func RunHop(ctx context.Context, config Config, users hop.Config) error {
 		return st
 	}
 	page := status.NewServer(current, address.Password, address.Key)
-	commands := address.serveProofs(onlyHopInvites(takeInvites(keeper, page, address.Key)))
+	commands := address.serveProofs(onlyHopInvites(takeInvites(keeper, config, page, address.Key)))
 	tunnel := front.Tunnel{Client: c}
 	var serving sync.WaitGroup
 	defer serving.Wait()

@@ -24,7 +24,7 @@ const (
 
 // takeInvites puts before page a way to give the client a new link. It asks for
 // the key in the state folder, since others may know the proxy's password.
-func takeInvites(k *core.Keeper, page http.Handler, key front.Password) http.Handler {
+func takeInvites(k *core.Keeper, config Config, page http.Handler, key front.Password) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method != http.MethodPut || r.URL.Path != invitePath {
 			page.ServeHTTP(w, r)
@@ -38,6 +38,9 @@ func takeInvites(k *core.Keeper, page http.Handler, key front.Password) http.Han
 		var unstored error
 		if err == nil {
 			err, unstored = k.Change(r.Context(), string(link))
+		}
+		if err == nil && unstored == nil {
+			unstored = rememberRelink(config, string(link))
 		}
 		if err != nil {
 			http.Error(w, "the client keeps its old link: "+err.Error()+"; to change it all the same, start the client again with the new one", http.StatusConflict)

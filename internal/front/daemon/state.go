@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"unicode/utf8"
 
 	"larchway.example/larchway/client/report"
@@ -28,7 +29,7 @@ const (
 
 // The files that this package keeps in the state folder, beside package client's.
 const (
-	standingFile   = "invite.given" // the fingerprint of the last standing link
+	standingFile   = "invite.given" // the fingerprints of the standing links that are not new
 	addressFile    = "running.json"
 	addressVersion = 1
 )
@@ -95,8 +96,8 @@ func Find(dir string) (Address, error) {
 }
 
 // chooseInvite returns the link that config gives, or else the remembered one.
-// A standing link that is as it was at the last start yields to the remembered
-// one too, which differs only after a relink.
+// A standing link that is as it was at the last start or relink yields to the
+// remembered one too, which differs only after a relink.
 func chooseInvite(config Config) (string, error) {
 	path := filepath.Join(config.StateDir, core.InviteFile)
 	remembered, err := core.ReadInvite(path)
@@ -108,7 +109,7 @@ func chooseInvite(config Config) (string, error) {
 	}
 	given, err := core.ParseInvite("the invite", config.Invite)
 	last, _ := os.ReadFile(filepath.Join(config.StateDir, standingFile)) // without it, the given link is new
-	if err == nil && config.Standing && remembered != "" && remembered != given && string(last) == fingerprint(given) {
+	if err == nil && config.Standing && remembered != "" && remembered != given && strings.Contains(string(last), fingerprint(given)) {
 		if !isAddress(given) {
 			config.Log.Printf("using the link that relink gave, since the one given has not changed; to go back, relink again or remove %s", path)
 		}
@@ -150,4 +151,19 @@ func rememberStart(config Config, invite string) error {
 	}
 	given, _ := core.ParseInvite("", config.Invite) // chooseInvite has checked it
 	return core.WriteIfChanged(path, fingerprint(given))
+}
+
+// rememberRelink notes what the standing link is at a relink, so that the next start takes only a later one for new.
+// Where that cannot be read, as under systemd, it is the one of the start or any that relink has given since.
+func rememberRelink(config Config, text string) error {
+	if config.Invite == "" || !config.Standing {
+		return nil
+	}
+	path := filepath.Join(config.StateDir, standingFile)
+	if standing, err := core.ReadInvite(config.InviteFile); err == nil {
+		return core.WriteIfChanged(path, fingerprint(standing))
+	}
+	known, _ := os.ReadFile(path)          // without it, the link of the start counts as new
+	given, _ := core.ParseInvite("", text) // the client has taken it
+	return core.WriteIfChanged(path, strings.ReplaceAll(string(known), fingerprint(given), "")+fingerprint(given))
 }

@@ -70,3 +70,22 @@ func TestARestartDoesNotUndoARelink(t *testing.T) {
 	start(l[0], false, l[0])
 	start(l[2], true, l[2])
 }
+
+func TestARestartKeepsTheLastOfSeveralRelinks(t *testing.T) {
+	l := links(t, "a", "b", "c")
+	for _, file := range []string{filepath.Join(t.TempDir(), "invite"), ""} {
+		config := Config{Invite: l[0], Standing: true, InviteFile: file, StateDir: t.TempDir(), Log: quiet}
+		announce(config, l[0], Address{})
+		if file != "" {
+			testkit.Check(t, core.WriteIfChanged(file, l[1]))
+		}
+		for _, link := range l[1:] {
+			testkit.Check(t, core.RememberInvite(config.StateDir, link))
+			testkit.Check(t, rememberRelink(config, link))
+		}
+		config.Invite = l[1]
+		if invite, err := chooseInvite(config); invite != l[2] || err != nil {
+			t.Errorf("with the file %q, it went back to an earlier link: %v", file, err)
+		}
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.zx2c4.com/wireguard/tun"
@@ -54,8 +55,8 @@ type Server struct {
 	HTTP3 bool
 	// RollFile, if set, lists the open connections, so that the next Server can reset them after a crash.
 	RollFile string
-	// MaxConns bounds the TCP connections. Zero stands for front.MaxConns.
-	MaxConns int
+	// MaxConns returns the bound on TCP connections. Nil stands for front.MaxConns.
+	MaxConns func() int
 	// Remote says that the applications are across a network, where a small buffer holds back a stream much sooner.
 	Remote bool
 
@@ -63,7 +64,7 @@ type Server struct {
 	link    *link
 	roll    roll
 	waiting chan struct{} // one token for each look-up over UDP whose reply must wait
-	conns   chan struct{} // one token for each TCP connection
+	conns   atomic.Int64  // of TCP
 	large   *lender
 
 	mu       sync.Mutex
@@ -113,7 +114,9 @@ func (s *Server) Serve(ctx context.Context, dev tun.Device) error {
 func (s *Server) start(ctx context.Context, link *link) tcpip.Error {
 	s.link, s.Names = link, cmp.Or(s.Names, new(names.Resolver))
 	s.waiting = make(chan struct{}, maxWaiting)
-	s.conns = make(chan struct{}, cmp.Or(s.MaxConns, front.MaxConns))
+	if s.MaxConns == nil {
+		s.MaxConns = func() int { return front.MaxConns }
+	}
 	s.large = newLender(s.Remote)
 	s.flows = make(map[flowKey]*flow)
 	s.stack = stack.New(stack.Options{
@@ -136,7 +139,7 @@ func (s *Server) start(ctx context.Context, link *link) tcpip.Error {
 			return err
 		}
 	}
-	contexts, forwarders := map[bool]context.Context{false: ctx, true: asGuest(ctx)}, map[bool]*tcp.Forwarder{}
+	contexts, forwarders := map[bool]context.Context{false: ctx, true: AsGuest(ctx)}, map[bool]*tcp.Forwarder{}
 	for guest, ctx := range contexts {
 		forwarders[guest] = tcp.NewForwarder(s.stack, stackRoom, front.MaxConns, func(r *tcp.ForwarderRequest) { s.serveTCP(ctx, r) })
 	}

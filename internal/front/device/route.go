@@ -49,7 +49,8 @@ type guestKey struct{}
 // host, such as a container. Only a hop limit of 255 shows that a packet was not forwarded.
 func ForGuest(ctx context.Context) bool { return ctx.Value(guestKey{}) != nil }
 
-func asGuest(ctx context.Context) context.Context { return context.WithValue(ctx, guestKey{}, true) }
+// AsGuest returns a context of which ForGuest is true.
+func AsGuest(ctx context.Context) context.Context { return context.WithValue(ctx, guestKey{}, true) }
 
 func mayBeForwarded(pkt *stack.PacketBuffer) bool { return hasLostAHop(pkt.NetworkHeader().Slice()) }
 

@@ -26,10 +26,8 @@ func (s *Server) serveTCP(ctx context.Context, r *tcp.ForwarderRequest) {
 		return
 	}
 	defer s.handlers.Done()
-	select {
-	case s.conns <- struct{}{}:
-		defer func() { <-s.conns }()
-	default:
+	defer s.conns.Add(-1)
+	if s.conns.Add(1) > int64(s.MaxConns()) {
 		r.Complete(false) // like a full backlog: the application sends its SYN again
 		return
 	}

@@ -126,12 +126,16 @@ func (s *Server) serveLocal(ctx context.Context, c *front.Conn, req *http.Reques
 	if s.Local == nil {
 		return refuse(c, http.StatusBadRequest, "This is a proxy: ask for an absolute URL.")
 	}
-	// Whoever is told to wait may go away meanwhile, and says nothing else.
+	// A stop ends a request, unless that has been told to wait, as for the end of a stream which the stop
+	// lets finish. Whoever is told so may go away meanwhile, and says nothing else.
 	waiting, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
+	outlastStop := context.AfterFunc(ctx, cancel)
+	defer outlastStop()
 	keepAlive := !req.Close && req.Body == http.NoBody
 	r := &answer{status: http.StatusOK, header: http.Header{}, interim: sync.OnceFunc(func() {
 		keepAlive = false
+		outlastStop()
 		_, _ = io.WriteString(c, "HTTP/1.1 102 Processing\r\n\r\n") // a failure shows in the read too
 		go func() { _, _ = c.Conn.Read(make([]byte, 1)); cancel() }()
 	})}

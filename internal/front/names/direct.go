@@ -15,6 +15,7 @@ import (
 	"golang.org/x/net/dns/dnsmessage"
 
 	"larchway.example/larchway/internal/base/dest"
+	"larchway.example/larchway/internal/front"
 	"larchway.example/larchway/internal/front/rules"
 	"larchway.example/larchway/internal/sys/dnsstub"
 )
@@ -105,11 +106,12 @@ func (r *Resolver) askSystem(ctx context.Context, name string) ([]netip.Addr, er
 	if r.System != nil {
 		return r.System(ctx, name)
 	}
-	addrs, err := net.DefaultResolver.LookupNetIP(ctx, "ip", name)
+	system := net.Resolver{Dial: r.dial} // which only Go's own resolver uses
+	addrs, err := system.LookupNetIP(ctx, "ip", name)
 	if needs4, _ := r.needsFamilies(name); err != nil || !needs4 || slices.ContainsFunc(addrs, func(addr netip.Addr) bool { return addr.Unmap().Is4() }) {
 		return addrs, err
 	}
-	more, err := net.DefaultResolver.LookupNetIP(ctx, "ip4", name) // the first does not say whether that half failed
+	more, err := system.LookupNetIP(ctx, "ip4", name) // the first does not say whether that half failed
 	if failure, ok := errors.AsType[*net.DNSError](err); ok && (failure.IsTimeout || failure.IsTemporary) {
 		return nil, err
 	}
@@ -254,7 +256,7 @@ func (s search) askForAddresses(ctx context.Context, server netip.AddrPort) resu
 	if found.err != nil {
 		f = failure{at: time.Now(), silent: found.isSilence()}
 	}
-	if ctx.Err() == nil {
+	if ctx.Err() == nil && !errors.Is(found.err, front.ErrCrowded) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.failures.Put(server, f, keptFailures)
@@ -282,8 +284,12 @@ func (r *Resolver) reachesAny(ctx context.Context, addrs []netip.Addr) bool {
 func (s search) askUntilAnswered(ctx context.Context, server netip.AddrPort, kind dnsmessage.Type) result {
 	first := make(chan result, 1)
 	for wait := firstRepeat; ; wait *= 2 {
+		isRepeat := wait > firstRepeat
 		go func() {
 			answer, err := dnsstub.Ask(ctx, s.dial, server, s.name, kind, s.timeout)
+			if errors.Is(err, front.ErrCrowded) && isRepeat {
+				return // the first may yet be answered
+			}
 			select {
 			case first <- result{server: server, addrs: answer.Addrs, exists: answer.Exists, err: err}:
 			default:
@@ -301,13 +307,18 @@ func (s search) askUntilAnswered(ctx context.Context, server netip.AddrPort, kin
 // the user. As a refusal, it has the forwarder turn to another upstream at once.
 var errServerIsStandIn = fmt.Errorf("%w, since its upstream is a stand-in, which means nothing outside the tunnel", dnsstub.Refusal(dnsmessage.RCodeServerFailure))
 
+// dial is for the look-ups that applications cause, which leave the client the descriptors that it needs.
 func (r *Resolver) dial(ctx context.Context, network, address string) (net.Conn, error) {
-	var dialer net.Dialer
+	return r.dialWith(ctx, network, address, front.SpareDescriptors)
+}
+
+func (r *Resolver) dialWith(ctx context.Context, network, address string, admit front.Control) (net.Conn, error) {
+	dialer := net.Dialer{Control: admit}
 	if r.Bypass != nil {
 		if to, _ := netip.ParseAddrPort(address); IsStandIn(to.Addr()) && !r.Bypass.IsOfTheNetwork(to.Addr()) {
 			return nil, errServerIsStandIn
 		}
-		dialer.Control = r.Bypass.Exempt
+		dialer.Control = front.Both(admit, r.Bypass.Exempt)
 	}
 	return dialer.DialContext(ctx, network, address)
 }

@@ -46,7 +46,7 @@ func (r *Resolver) DialServer(ctx context.Context, network, address string) (net
 	if found.err != nil {
 		return nil, found.err
 	}
-	return r.dial(ctx, network, found.server.String())
+	return r.dialWith(ctx, network, found.server.String(), nil)
 }
 
 // through asks a server, or if that is a forwarder whom it would ask.
