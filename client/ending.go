@@ -202,7 +202,7 @@ func (c *Conn) inDoubtLocked() bool {
 // Abandon is Abort for a proxy that has lost its application, and so never
 // passes on the last lost bytes that it read. The stream_reset event states what
 // the application did get. There is one even if the stream had arrived whole,
-// and a second if the first stated too much. After Close, it only corrects the count.
+// and a second if the first stated too much. After Close, it leaves the stream to end by itself.
 func (c *Conn) Abandon(lost uint64) error {
 	now := c.client.lock()
 	defer c.client.unlock(now)
@@ -215,23 +215,29 @@ func (c *Conn) Abandon(lost uint64) error {
 	if logged && (passed < c.reset.DownDelivered || c.inDoubtLocked()) {
 		c.logResetLocked()
 	}
+	arrivedWhole := c.reset == nil && c.ended
+	if arrivedWhole && (lost > 0 || !c.closed && (c.rejected || c.stream.Readable() > 0)) {
+		c.resetWholeLocked()
+	}
 	if c.closed {
 		return net.ErrClosed
-	}
-	if c.reset == nil && c.ended && (lost > 0 || c.rejected || c.stream.Readable() > 0) {
-		e := &session.ResetError{Stream: c.stream.ID(), Reason: session.ReasonAborted, UpDelivered: c.written, UpExact: true}
-		e.UpConfirmed, _ = c.stream.Confirmed()
-		if c.interrupted {
-			e.Reason = session.ReasonClosed
-		}
-		c.reset = c.publicError(e)
-		if !c.interrupted {
-			c.logResetLocked()
-		}
 	}
 	c.abortLocked(now, session.ReasonAborted)
 	c.closeLocked()
 	return nil
+}
+
+// resetWholeLocked states a reset for a stream that has arrived whole, but not at its application.
+func (c *Conn) resetWholeLocked() {
+	e := &session.ResetError{Stream: c.stream.ID(), Reason: session.ReasonAborted, UpDelivered: c.written, UpExact: true}
+	e.UpConfirmed, _ = c.stream.Confirmed()
+	if c.interrupted {
+		e.Reason = session.ReasonClosed
+	}
+	c.reset = c.publicError(e)
+	if !c.interrupted {
+		c.logResetLocked()
+	}
 }
 
 func (c *Conn) closeLocked() {
@@ -342,6 +348,9 @@ func (c *Conn) deliveredLocked() {
 
 func (c *Conn) endLocked() {
 	c.ended, c.delivered = true, c.delivered || c.reset == nil
+	if missed := c.passedOn != nil && *c.passedOn < c.read; missed && c.reset == nil {
+		c.resetWholeLocked()
+	}
 	c.done.release()
 	c.settled.release()
 	c.watchOrphanLocked()

@@ -9,7 +9,6 @@ import (
 )
 
 func TestBytesThatAClosedProgramMissedAreLoggedThoughItsServerEndsCleanly(t *testing.T) {
-	testkit.KnownIssue(t, `^no reset was logged$`, "no reset is logged if a server's last bytes come after their program has closed")
 	p := startProxy(t)
 	near, far := pipe(t, p.Client)
 	ft.Send(t, far, "linelate")
@@ -22,7 +21,7 @@ func TestBytesThatAClosedProgramMissedAreLoggedThoughItsServerEndsCleanly(t *tes
 		if e.DownDelivered != 4 {
 			t.Errorf("the program got 4 bytes; the event says %+v", *e.Reset)
 		}
-	case <-time.After(time.Second):
+	case <-time.After(testkit.Patience):
 		t.Error("no reset was logged")
 	}
 }
