@@ -77,6 +77,17 @@ func Prod(from, to netip.AddrPort) []byte {
 	return appendTCP(nil, from.Addr(), to.Addr(), segment)
 }
 
+// ResetFor returns the reset that ends a connection whose holder has sent this packet, or nil if that acknowledges nothing.
+func ResetFor(packet []byte) []byte {
+	answer, from, to := tcpIn(packet)
+	if answer == nil || answer.Flags()&(header.TCPFlagAck|header.TCPFlagRst) != header.TCPFlagAck {
+		return nil
+	}
+	segment := make(header.TCP, header.TCPMinimumSize)
+	segment.Encode(&header.TCPFields{SrcPort: to.Port(), DstPort: from.Port(), SeqNum: answer.AckNumber(), DataOffset: header.TCPMinimumSize, Flags: header.TCPFlagRst})
+	return appendTCP(nil, to.Addr(), from.Addr(), segment)
+}
+
 // udpPayload returns a datagram's payload if its length and checksum are right.
 // The stack checks neither for a handler, and a forwarded packet comes from a wire.
 func udpPayload(pkt *stack.PacketBuffer) ([]byte, bool) {

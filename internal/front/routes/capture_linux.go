@@ -58,6 +58,7 @@ func Unblock() error {
 		return fmt.Errorf("a client is carrying the whole device through %s; stop it first", Device)
 	}
 	// What is left of the device's traffic goes first, while it cannot get out. The switch goes off even if that fails.
+	_ = resetStranded()
 	_ = eachFamily(func(f family) error {
 		return errors.Join(f.abortStranded(), f.keepInFormerSource(), f.forgetFlows(wasCarried(OwnSubnets())))
 	})

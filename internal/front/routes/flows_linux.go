@@ -11,8 +11,6 @@ import (
 	"github.com/google/nftables/expr"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
-
-	"larchway.example/larchway/internal/front/device"
 )
 
 // The kernel decides on a flow's NAT at its first packet, and keeps to that while the flow is
@@ -95,21 +93,4 @@ func noNATChain() chain {
 			[]expr.Any{v.source, &expr.NAT{Type: expr.NATTypeSourceNAT, Family: uint32(v.id), RegAddrMin: 1}})})
 	}
 	return chain{nftables.Chain{Name: "no_nat", Type: nftables.ChainTypeNAT, Hooknum: nftables.ChainHookPostrouting}, rules}.at(*nftables.ChainPriorityConntrack + 1)
-}
-
-// prodStranded has guests send on the connections that they had through an earlier device, so that the new one resets them.
-func (f family) prodStranded(fd int) error {
-	flows, err := whole(func() ([]*netlink.ConntrackFlow, error) {
-		return netlink.ConntrackTableList(netlink.ConntrackTable, netlink.InetFamily(f.id))
-	})
-	for _, flow := range flows {
-		out := flow.Forward
-		if out.Protocol != unix.IPPROTO_TCP || flow.Mark == mark || isDevices(out.SrcIP) || !flow.Reverse.DstIP.Equal(out.SrcIP) {
-			continue
-		}
-		if ways, _ := netlink.RouteGet(out.DstIP); len(ways) > 0 && isDevices(ways[0].Src) {
-			_, _ = unix.Write(fd, device.Prod(netip.AddrPortFrom(addrOf(out.DstIP), out.DstPort), netip.AddrPortFrom(addrOf(out.SrcIP), out.SrcPort))) // or it learns when it next sends
-		}
-	}
-	return err
 }

@@ -74,7 +74,7 @@ func (g *Guard) start(fd int) error {
 	if err := g.steer(l); err != nil {
 		return err
 	}
-	g.report(eachFamily(func(f family) error { return f.prodStranded(fd) }))
+	g.report(prodStranded(fd))
 	emptyForwarders()
 	g.advise(l)
 	g.running.Go(func() { g.followRoutes(ctx) })

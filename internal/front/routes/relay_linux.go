@@ -14,6 +14,8 @@ import (
 	"github.com/google/nftables/expr"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
+
+	"larchway.example/larchway/internal/front"
 )
 
 // A socket that asks a link-local resolver is tied to that link, so no route can lead
@@ -150,7 +152,8 @@ func (r *lookUpRelay) exchange(network string, talk func(resolver net.Conn), don
 	}
 	go func() {
 		defer func() { done(); <-r.busy }()
-		if resolver, err := net.DialTimeout(network, deviceResolver.String(), relayTimeout); err == nil {
+		dialer := net.Dialer{Timeout: relayTimeout, Control: front.SpareDescriptors}
+		if resolver, err := dialer.Dial(network, deviceResolver.String()); err == nil {
 			defer resolver.Close()
 			_ = resolver.SetDeadline(time.Now().Add(relayTimeout))
 			talk(resolver)

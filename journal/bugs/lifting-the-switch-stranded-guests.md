@@ -1,0 +1,13 @@
+# `kill-switch off` left guests' connections waiting for ever
+
+**Found by** an independent tester, a model.
+
+**How it showed.** After a crash the user lifted the switch and started the client again. A container's reader was never reset (`kill-switch-off-strands-guests`).
+
+**Cause.** A new client finds such connections in the kernel's connection tracking, which `kill-switch off` must clear.
+
+**Fix.** The command first resets them itself. It makes the device for a second, has each guest acknowledge, and answers with a reset. A raw socket would need another capability, and the guest's answer would have left in the clear.
+
+**Cost.** If there are such connections, the command takes a second longer.
+
+**Test.** `TestLiftingTheSwitchResetsWhatACrashLeftWaitingInAGuest`.
