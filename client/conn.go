@@ -101,6 +101,7 @@ func (c *Conn) openLocked(now pilot.Time) bool {
 	}
 	c.stream, stream.User = stream, c
 	stream.SetUser(c.user)
+	stream.SetFloors(session.StreamFloor, receiveFloor(c.client.config.MemoryLimit, len(c.client.conns)))
 	c.readers.wake() // so that they ask the stream, which only then tells of arrivals
 	return true
 }

@@ -31,3 +31,22 @@ func TestOnlyManyBusyStreamsShrinkThePool(t *testing.T) {
 		}
 	}
 }
+
+func TestThePoolLeavesRoomForTheFloorsOfOpenStreams(t *testing.T) {
+	const limit = DefaultMemoryLimit
+	for open, want := range map[int]int64{250: limit, 960: limit / 2, 1500: limit / 4} {
+		if got := min(poolBesideFloors(limit, open), limit); got != want {
+			t.Errorf("beside %d streams the pool has %d bytes, want %d", open, got, want)
+		}
+	}
+}
+
+func TestTheFloorsOfAllStreamsThatMayBeOpenStayNearTheLimit(t *testing.T) {
+	floors := 0
+	for open := range MaxStreams {
+		floors += receiveFloor(DefaultMemoryLimit, open)
+	}
+	if floors > DefaultMemoryLimit*11/10 {
+		t.Errorf("unread downloads can take %d bytes", floors)
+	}
+}

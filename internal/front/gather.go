@@ -23,6 +23,7 @@ const (
 type gatherer struct {
 	io.Reader
 	sent *atomic.Uint64 // bytes of the upload
+	room int            // if above zero, the most that the next read may bring
 
 	seen  uint64    // sent, at the last read
 	last  time.Time // of a read
@@ -33,6 +34,9 @@ type gatherer struct {
 }
 
 func (g *gatherer) Read(p []byte) (int, error) {
+	if g.room > 0 {
+		p = p[:min(len(p), g.room)]
+	}
 	n, err := g.Reader.Read(p)
 	g.note(time.Now(), n, n == len(p))
 	return n, err
@@ -60,6 +64,10 @@ func (p *Pair) copyDown() error {
 		if g.rest > 0 {
 			time.Sleep(g.rest - time.Since(g.last))
 		}
-		return p.far.WaitReadable()
+		err := p.far.WaitReadable()
+		if app, ok := p.app.(interface{ WaitWritable() int }); ok {
+			g.room = app.WaitWritable()
+		}
+		return err
 	})
 }

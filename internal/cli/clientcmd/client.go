@@ -15,6 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"larchway.example/larchway/client"
 	"larchway.example/larchway/internal/base/spool"
 	"larchway.example/larchway/internal/dial/uplink"
 	"larchway.example/larchway/internal/front"
@@ -108,6 +109,9 @@ func (f *clientFlags) readAndRun(cmd *cobra.Command, args []string) error {
 		}
 	case <-cmd.Context().Done():
 		return nil
+	}
+	if int64(f.Buffer)<<20 <= client.DefaultMemoryLimit {
+		core.SpareMemory()
 	}
 	core.TuneRuntime()
 	lines := spool.New(cmd.ErrOrStderr())

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 )
 
 // These keep the process small. journal/client-memory.md has the measurements.
@@ -22,6 +23,13 @@ const (
 	// further thread would only keep a buffer of its own in every pool.
 	maxThreads = 4
 )
+
+// isSmall is set by SpareMemory.
+var isSmall atomic.Bool
+
+// SpareMemory is for a device that its owner has said to be small. Its heap is large only while many downloads
+// are unread, and those make little garbage, so the collector is left less room there.
+func SpareMemory() { isSmall.Store(true) }
 
 // TuneRuntime fits Go's runtime to a process that is only a client, unless the
 // environment says otherwise.
@@ -50,7 +58,13 @@ func reviewLimit() {
 
 // garbageRoom grows with a heap that is over the limit anyway. Each collection takes longer
 // there, and the runtime keeps 3% of its limit in hand, which would soon be all of leastGarbage.
-func garbageRoom(live int64) int64 { return leastGarbage + max(live-runtimeLimit, 0)/3 }
+func garbageRoom(live int64) int64 {
+	excess := max(live-runtimeLimit, 0)
+	if isSmall.Load() {
+		return leastGarbage + excess/10
+	}
+	return leastGarbage + excess/3
+}
 
 func readMetric(name string) int64 {
 	sample := []metrics.Sample{{Name: name}}

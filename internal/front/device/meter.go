@@ -51,6 +51,9 @@ type meter struct {
 
 	// Towards the application. acked <= sent, and nothing past stopAt leaves.
 	acked, sent, finSent, stopAt int64
+	// itsEdge is that of the application's window, or never if that is not known. widened, if set, is called once when it next grows.
+	itsEdge int64
+	widened func()
 
 	// From the application.
 	arrived    int64 // with no hole before it
@@ -70,7 +73,7 @@ type meter struct {
 }
 
 func newMeter(link *link, pair socketPair) *meter {
-	return &meter{link: link, pair: pair, finSent: never, stopAt: never, finArrived: never, resetAck: never, window: smallBuffer / 2}
+	return &meter{link: link, pair: pair, finSent: never, stopAt: never, itsEdge: never, finArrived: never, resetAck: never, window: smallBuffer / 2}
 }
 
 // offsetNear returns the offset of a sequence number, given one within 2 GB of it.
@@ -90,6 +93,7 @@ func (m *meter) inbound(segment header.TCP) {
 		return
 	}
 	if ack := offsetNear(m.acked, m.ours, segment.AckNumber()); ack <= m.sent {
+		m.noteWindowLocked(ack, segment.WindowSize())
 		m.acked, m.answered = max(m.acked, ack), m.answered || ack >= 0
 		m.keepWindow(segment, m.sent-ack)
 	}
@@ -106,6 +110,28 @@ func (m *meter) inbound(segment header.TCP) {
 			go m.pack()
 		}
 	}
+}
+
+func (m *meter) noteWindowLocked(ack int64, field uint16) {
+	if !m.scaleKnown || ack < m.acked {
+		return
+	}
+	was := m.itsEdge
+	m.itsEdge = ack + int64(field)<<m.itsScale
+	if m.itsEdge > was && m.widened != nil {
+		m.widened()
+		m.widened = nil
+	}
+}
+
+// room returns how many bytes the application's window takes after those written. If none, it has widened called when that may have changed.
+func (m *meter) room(written int64, widened func()) int64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.itsEdge <= written {
+		m.widened = widened
+	}
+	return m.itsEdge - written
 }
 
 // noteResetLocked takes a reset's acknowledgement, which may be the only one of the last bytes that the application read.
