@@ -29,6 +29,7 @@ type Config struct {
 	RealAddresses bool           // likewise
 	HTTP3         bool           // see device.Server
 	RollFile      string         // likewise
+	Displaced     func()         // likewise
 	// Guard, if set, restricts the network outside the tunnel.
 	Guard func(front.Direct) front.Direct
 	Log   *log.Logger
@@ -162,7 +163,8 @@ func (c *Core) Serve(ctx context.Context) error {
 func (c *Core) deviceServer(mtu int) *device.Server {
 	return &device.Server{
 		Network: c.router, Tunnel: c.router.Tunnel, Exit: c.client, Names: c.names, MTU: mtu,
-		HTTP3: c.config.HTTP3, RollFile: c.config.RollFile, MaxConns: func() int { return front.ConnsPerStream * c.client.StreamLimit() },
+		HTTP3: c.config.HTTP3, RollFile: c.config.RollFile, Displaced: c.config.Displaced,
+		MaxConns: func() int { return front.ConnsPerStream * c.client.StreamLimit() },
 	}
 }
 

@@ -105,8 +105,10 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	news := make(core.News, 1)
 	clientConfig.OnEvent = news.After(clientConfig.OnEvent)
+	crowd, sockets := &crowding{says: noRoomAtPort}, &crowding{says: noRoomAtDevice}
 	routing := core.Config{
 		Rules: config.Rules, DNS: config.DNS, RealAddresses: config.RealAddresses, HTTP3: config.HTTP3, Guard: forwards.guard, Log: config.Log,
+		Displaced: sockets.note,
 	}
 	shared := core.New(routing)
 	var devices *gateway.Gateway
@@ -147,10 +149,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	var fronts sync.WaitGroup
 	defer fronts.Wait()
 	defer cancel()
-	var crowd crowding
 	current := func() report.Status {
 		st := c.Status()
-		st.Warning = cmp.Or(crowd.warning(), st.Warning)
+		st.Warning = cmp.Or(crowd.warning(), st.Warning, sockets.warning())
 		if whole != nil {
 			st.Warning = cmp.Or(whole.Guard.Warning(), st.Warning)
 		}

@@ -13,8 +13,16 @@ import (
 // sampleIdleEvery spares an idle client a wake-up each second. An event or an open page ends the wait.
 const sampleIdleEvery = 15 * time.Second
 
-// crowding remembers when a port last had no room for a connection.
-type crowding struct{ last atomic.Pointer[time.Time] }
+// crowding remembers when there was last no room for something.
+type crowding struct {
+	says string
+	last atomic.Pointer[time.Time]
+}
+
+const (
+	noRoomAtPort   = "new connections are being refused, since too many are open; the limit on open files (ulimit -n) may be the cause"
+	noRoomAtDevice = "too many UDP sockets are in use, so the host that has the most is losing those that have been quiet longest"
+)
 
 func (c *crowding) note() { c.last.Store(new(time.Now())) }
 
@@ -22,7 +30,7 @@ func (c *crowding) warning() string {
 	if last := c.last.Load(); last == nil || time.Since(*last) > time.Minute {
 		return ""
 	}
-	return "new connections are being refused, since too many are open; the limit on open files (ulimit -n) may be the cause"
+	return c.says
 }
 
 // watch feeds the status page, and logs each change of state.

@@ -57,22 +57,26 @@ type Server struct {
 	RollFile string
 	// MaxConns returns the bound on TCP connections. Nil stands for front.MaxConns.
 	MaxConns func() int
+	// Displaced, if set, is called when a UDP socket is closed to make room for another.
+	Displaced func()
 	// Remote says that the applications are across a network, where a small buffer holds back a stream much sooner.
 	Remote bool
 
-	stack   *stack.Stack
-	link    *link
-	roll    roll
-	waiting chan struct{} // one token for each look-up over UDP whose reply must wait
-	conns   atomic.Int64  // of TCP
-	large   *lender
+	stack    *stack.Stack
+	link     *link
+	roll     roll
+	waiting  chan struct{} // one token for each look-up over UDP whose reply must wait
+	conns    atomic.Int64  // of TCP
+	large    *lender
+	verdicts verdicts
 
-	mu       sync.Mutex
-	stopped  bool
-	handlers sync.WaitGroup // added to only under mu, while not stopped
-	accepted sync.WaitGroup // likewise: the handlers that are past their handshakes
-	flows    map[flowKey]*flow
-	refused  recent.Map[visit, refusal]
+	mu               sync.Mutex
+	stopped          bool
+	handlers         sync.WaitGroup // added to only under mu, while not stopped
+	accepted         sync.WaitGroup // likewise: the handlers that are past their handshakes
+	flows            map[flowKey]*flow
+	lookUps, sockets holdings // those flows, by kind
+	refused          recent.Map[visit, refusal]
 }
 
 // Exit is the part of *client.Client that tells of the exit.

@@ -35,6 +35,7 @@ func (s *Server) serveTCP(ctx context.Context, r *tcp.ForwarderRequest) {
 	src, dst := endpoints(r.ID())
 	ctx = client.WithSource(ctx, src.String())
 	to, ok := s.destination(ctx, "tcp", src, dst)
+	byAddress := to.IP.IsValid() && s.tunnels(to)
 	switch {
 	case s.Names.TakesLookUps(dst):
 		s.accept(r, func(app *conn) { s.serveResolverPort(ctx, app, src, dst) })
@@ -42,10 +43,21 @@ func (s *Server) serveTCP(ctx context.Context, r *tcp.ForwarderRequest) {
 		r.Complete(true)
 	case s.tunnels(to) && s.exitMayLack(to):
 		r.Complete(false) // an application falls back to IPv4 only if this does not open
+	case byAddress && s.needsTrial(dst) && s.failsTrial(ctx, dst):
+		r.Complete(true)
+	case byAddress && isWeb(dst) && s.Names.HasSiblings(dst.Addr()):
+		s.accept(r, func(app *conn) { s.serveWeb(ctx, app, dst) })
 	default:
-		if far, err := s.dial(ctx, dst); err != nil {
+		far, err := s.dial(ctx, dst)
+		if err != nil {
 			r.Complete(true)
-		} else if !s.accept(r, func(app *conn) { front.Splice(ctx, app, far) }) {
+			return
+		}
+		splice := func(app *conn) { front.Splice(ctx, app, far) }
+		if byAddress {
+			splice = func(app *conn) { s.verdicts.splice(ctx, app, far, dst) }
+		}
+		if !s.accept(r, splice) {
 			_ = far.Abort()
 		}
 	}

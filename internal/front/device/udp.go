@@ -1,9 +1,7 @@
 package device
 
 import (
-	"cmp"
 	"context"
-	"maps"
 	"net/netip"
 	"slices"
 	"sync/atomic"
@@ -15,6 +13,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 	"gvisor.dev/gvisor/pkg/tcpip/stack"
 
+	"larchway.example/larchway/client"
 	"larchway.example/larchway/internal/base/dest"
 	"larchway.example/larchway/internal/base/recent"
 	"larchway.example/larchway/internal/front"
@@ -22,8 +21,11 @@ import (
 )
 
 const (
-	// Beyond maxFlows of look-ups, or of the rest, the one of that kind that would expire first is closed.
-	maxFlows    = 256
+	// maxFlows is for look-ups, and for the other sockets of a remote device, of which a session may serve many.
+	maxFlows = 256
+	// maxLocalFlows is for those of a machine and its guests. It leaves the session as many as maxFlows for the proxy port.
+	maxLocalFlows = client.MaxPacketConns - 2*maxFlows
+
 	flowTimeout = 2 * time.Minute // the least that RFC 4787 allows a NAT
 	dnsTimeout  = 10 * time.Second
 	maxWaiting  = 1024
@@ -156,11 +158,7 @@ func (s *Server) useFlow(ctx context.Context, key flowKey) *flow {
 }
 
 func (s *Server) openFlowLocked(ctx context.Context, key flowKey) *flow {
-	// So a burst of look-ups displaces no call that is on hold, and closed sockets displace no look-up.
-	alike := slices.DeleteFunc(slices.Collect(maps.Values(s.flows)), func(f *flow) bool { return f.key.isLookUp() != key.isLookUp() })
-	if len(alike) >= maxFlows {
-		s.closeFlowLocked(slices.MinFunc(alike, func(a, b *flow) int { return cmp.Compare(a.expiry(), b.expiry()) }))
-	}
+	s.makeRoomLocked(key)
 	f, network := &flow{key: key}, s.Names.Translating(s.Network)
 	if key.isLookUp() {
 		network = s.tunnel()
@@ -171,7 +169,30 @@ func (s *Server) openFlowLocked(ctx context.Context, key flowKey) *flow {
 	}
 	f.far, f.timer = far, time.AfterFunc(key.timeout(), func() { s.expireFlow(f) })
 	s.flows[key] = f
+	s.holdingsOf(key).add(f)
 	return f
+}
+
+// holdingsOf keeps the two kinds apart, so that a burst of look-ups displaces no call that is on hold, and closed sockets no look-up.
+func (s *Server) holdingsOf(key flowKey) *holdings {
+	if key.isLookUp() {
+		return &s.lookUps
+	}
+	return &s.sockets
+}
+
+func (s *Server) makeRoomLocked(key flowKey) {
+	held, most := s.holdingsOf(key), maxLocalFlows
+	if key.isLookUp() || s.Remote {
+		most = maxFlows
+	}
+	if held.count < most {
+		return
+	}
+	s.closeFlowLocked(held.leastNeeded())
+	if s.Displaced != nil && !key.isLookUp() {
+		s.Displaced()
+	}
 }
 
 // receive passes a datagram to the application, from the address by which that knows the sender.
@@ -204,6 +225,7 @@ func (s *Server) expireFlow(f *flow) {
 
 func (s *Server) closeFlowLocked(f *flow) {
 	delete(s.flows, f.key)
+	s.holdingsOf(f.key).remove(f)
 	f.timer.Stop()
 	f.far.Close()
 }

@@ -1,9 +1,11 @@
 package device
 
 import (
+	"context"
 	"net/netip"
 	"testing"
 
+	"larchway.example/larchway/internal/front"
 	ft "larchway.example/larchway/internal/front/fronttest"
 	"larchway.example/larchway/internal/front/names"
 )
@@ -27,4 +29,35 @@ func TestLookUpsAndOtherSocketsDoNotDisplaceEachOther(t *testing.T) {
 	for _, f := range s.flows {
 		s.closeFlowLocked(f)
 	}
+}
+
+func TestALANKeepsItsSocketsAndABusyHostDisplacesOnlyItsOwn(t *testing.T) {
+	displaced := 0
+	s := &Server{Network: idleNetwork{}, Names: new(names.Resolver), flows: map[flowKey]*flow{}, Displaced: func() { displaced++ }}
+	open := func(host byte, sockets uint16) {
+		for port := range sockets {
+			s.useFlow(t.Context(), flowKey{src: netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, 0, host}), port)})
+		}
+	}
+	const quiet, busy = 300, 2000
+	open(1, quiet)
+	open(2, busy)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	kept := 0
+	for key, f := range s.flows {
+		if key.src.Addr().As4()[3] == 1 {
+			kept++
+		}
+		s.closeFlowLocked(f)
+	}
+	if kept != quiet || displaced != quiet+busy-maxLocalFlows {
+		t.Errorf("the quiet host kept %d sockets, and %d were said to be displaced", kept, displaced)
+	}
+}
+
+type idleNetwork struct{ front.Network }
+
+func (idleNetwork) Associate(context.Context, front.Receiver) (front.Association, error) {
+	return ft.Recorder{}, nil
 }

@@ -54,6 +54,7 @@ type Resolver struct {
 
 	standIns standIns
 	guesses  guesses
+	siblings siblings
 	early    atomic.Int32 // see maxEarly
 	searches singleflight.Group
 	probes   sync.Map // of each probe's name, to its *probe

@@ -1,0 +1,101 @@
+package device
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/netip"
+	"strings"
+	"testing"
+
+	"larchway.example/larchway/client"
+	"larchway.example/larchway/internal/base/dest"
+	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/front"
+	ft "larchway.example/larchway/internal/front/fronttest"
+)
+
+var deadAddr, liveAddr = netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("192.0.2.2")
+
+// A twoAddressExit gives every name two addresses. Like the tunnel, it tells only later that the first refuses.
+type twoAddressExit struct {
+	ft.Network
+	echo  uint16
+	dials chan dest.Addr
+}
+
+func (*twoAddressExit) ExitReachesIPv6() bool { return false }
+
+func (*twoAddressExit) LookUp(context.Context, string) ([]netip.Addr, error) {
+	return []netip.Addr{deadAddr, liveAddr}, nil
+}
+
+func (e *twoAddressExit) Dial(ctx context.Context, to dest.Addr) (front.Stream, error) {
+	e.dials <- to
+	far, err := e.Network.Dial(ctx, dest.Addr{Port: e.echo})
+	if to.IP == deadAddr {
+		return refusedStream{far}, err
+	}
+	return far, err
+}
+
+type refusedStream struct{ front.Stream }
+
+func (refusedStream) Err() error                            { return &client.ResetError{Reason: "refused"} }
+func (s refusedStream) Read([]byte) (int, error)            { return 0, s.Err() }
+func (s refusedStream) WaitReadable() error                 { return s.Err() }
+func (s refusedStream) WaitDelivered(context.Context) error { return s.Err() }
+
+func startWithTwoAddresses(t *testing.T) (host, *twoAddressExit) {
+	exit := &twoAddressExit{echo: ft.Serve(t, ft.Echo), dials: make(chan dest.Addr, 100)}
+	h := start(t, netip.AddrPort{}, "", func(s *Server) {
+		s.Network, s.Tunnel, s.Names.Exit, s.Names.RealAddresses = exit, exit, exit, true
+	})
+	return h, exit
+}
+
+func TestAProgramIsToldThatASitesFirstAddressIsDown(t *testing.T) {
+	h, exit := startWithTwoAddresses(t)
+	c := h.dial(t, "tcp", "site.test", 21)
+	ft.Send(t, c, "hello")
+	ft.Expect(t, c, "hello")
+	for len(exit.dials) > 0 {
+		<-exit.dials
+	}
+	data := h.dial(t, "tcp", liveAddr.String(), 5000)
+	ft.Send(t, data, "hello")
+	ft.Expect(t, data, "hello")
+	if len(exit.dials) != 1 {
+		t.Errorf("a further port of a host in use got %d connections", len(exit.dials))
+	}
+}
+
+func TestTheExitChoosesAmongTheAddressesOfASiteThatARequestNames(t *testing.T) {
+	h, exit := startWithTwoAddresses(t)
+	testkit.Must(h.LookupHost("site.test"))
+	for name, want := range map[string]string{"Site.test": "site.test", "other.test": liveAddr.String()} {
+		request := fmt.Sprintf("GET / HTTP/1.1\r\nHost: %s\r\n\r\n", name)
+		c := h.dial(t, "tcp", liveAddr.String(), httpPort)
+		ft.Send(t, c, request)
+		ft.Expect(t, c, request)
+		go tls.Client(h.dial(t, "tcp", liveAddr.String(), httpsPort), &tls.Config{ServerName: name}).Handshake() //nolint:errcheck // an echo is no server
+		for range 2 {
+			if to := testkit.Receive(t, exit.dials); to.Host() != want {
+				t.Errorf("a request for %s went to %v", name, to)
+			}
+		}
+	}
+}
+
+func TestAWebAddressThatHasFailedIsRefusedTheNextTime(t *testing.T) {
+	h, _ := startWithTwoAddresses(t)
+	testkit.Eventually(t, "it is refused", func() bool {
+		c, err := h.Dial("tcp", net.JoinHostPort(deadAddr.String(), "443"))
+		if err == nil {
+			_, _ = c.Read(make([]byte, 1))
+			c.Close()
+		}
+		return err != nil && strings.Contains(err.Error(), "refused")
+	})
+}
