@@ -51,3 +51,6 @@ A guest that waits ten minutes after each miss should find about one an hour.
 **Cost.** The kernel is now asked for the sender of each guest's flow to a stand-in, once in 5 s, where it was asked only after a miss.
 
 **What remains.** Fresh stand-ins and first guesses. `TestAGuestsFirstGuessesFindNoSiteThatHasARule` scans just after all its look-ups, and so still fails. Closing that needs the asker, or a larger range that Windows accepts.
+
+**Checking a guest's TLS server name or HTTP host against the stand-in's name** was considered, and not built. A guesser chooses its port and its first bytes, so it would have to be refused whenever it names no site or another one.
+For all guests, that would also refuse the circumvention programs on a LAN, which name another site on purpose. For guests that have missed, it would close only the fresh stand-ins, of which the scans above found none.

@@ -78,3 +78,7 @@ A reviewer, a model, found that each such denial renewed its own cause, so a pro
 
 **What is left cannot be closed.** With `--direct corp.example`, a guest's first query for `secret.live.corp.example` is, byte for byte and with nothing before it, a query for a real host that the user
 told the client to reach directly. To deny it or to tunnel it breaks that rule. The same holds for a later try of a name such as `secret.live`, whose form is that of the short name `db.prod`.
+
+**Tried later: refusing in doubt.** A developer, a model, built two one-line changes. One took every query on a machine with guests for a guest's, which covers a forwarder. The other refused a doubtful name in an outage.
+The package's ordinary tests passed with each, but neither was kept, since each moves real hosts into the limit that `TestADirectHostThatLooksLikeASearchNeedsNoExit` shows. With the first, a laptop with an idle container bridge
+no longer finds its office's `git.dev.corp.example`. With the second, a guest loses a domestic `api.app.bank.ir` in just the outage that the direct rule is for.
