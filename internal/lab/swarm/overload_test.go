@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/lab/load"
 	"larchway.example/larchway/internal/lab/testbed/bedtest"
 )
 
@@ -23,7 +24,15 @@ func TestACrowdIsServedAgainAfterEveryExitHasCrashed(t *testing.T) {
 	if s.Failures != nil {
 		t.Errorf("failures: %q", s.Failures)
 	}
-	if g := s.group(1, Relieved); g.Events["session_started"] < o.Sessions {
-		t.Errorf("within %v of the exits' return, the events of %d sessions were %v", o.Watch, o.Sessions, g.Events)
+	if back := s.group(1, Relieved).Back; back.Count() == 0 || back.Percentile(100) == load.Failed {
+		t.Errorf("of %d sessions that were probed, not all were served within %v", back.Count(), o.Watch)
+	}
+	sessions := 0.0
+	for _, trace := range s.traces(roleExit) {
+		sessions += trace.peak(window{p.Length - o.Watch/2, p.Length}, Sessions)
+	}
+	// One that has made no request may not have noticed yet.
+	if sessions < 0.95*float64(o.Sessions) {
+		t.Errorf("the exits have %v of the %d sessions again", sessions, o.Sessions)
 	}
 }
