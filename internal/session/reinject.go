@@ -39,6 +39,12 @@ const (
 	// A stream repeats so many bytes, or fewer so that each has a try in every round.
 	reinjectSize, leastReinjectSize = 100, 24
 	frameHeader                     = 12
+	// However many streams stand, each has a try within triedWithin, if progressShare of the rate allows.
+	triedWithin, progressShare = 600 * time.Millisecond, 0.5
+	// The smallest round holds about manyStreams, and crowdOfStreams fill a slow link's queue by themselves.
+	manyStreams, crowdOfStreams = 16, 48
+	// So much of a round may leave at once.
+	reinjectionBurst = 2 * MaxPacket
 	// So many tries nearly always get one through. More come further and further apart.
 	eagerTries, longestBackoff = 4, 700 * time.Millisecond
 	// A stream that has stood for so long is tried on every path.
@@ -59,10 +65,13 @@ type reinjector struct {
 	streams  []*Stream // of this round
 	paths    []*path   // that have yet to carry it
 	sent     int       // of the streams, on the first of those
+	nextAt   Time      // a large round is spread out, with perByte for each byte
+	perByte  time.Duration
 	quickest *path
 	freshAt  Time // when a path last came into use, which earlier tries did not have
 	added    bool // a path has been, since the last round
 	size     int  // of each stream's bytes, unless they are a request
+	many     bool // more streams stand than the smallest round has room for
 	starving bool // some short flight has waited starvingAfter for its turn
 	hurryTo  Time // a while after a stream last stood still
 }
@@ -87,6 +96,10 @@ func (s *Session) draftReinjection(d *draft, usable []*path, sending bool) *path
 		if s.limited() || s.allFreeze && (!s.allowed(p) || p.SelfPaced && !s.paced(p)) {
 			return nil // the round waits for the account's limit, or a censor's allowance
 		}
+		if !p.SelfPaced && s.now < n.nextAt {
+			s.due(n.nextAt)
+			return nil
+		}
 		if !s.allowed(p) && p.inflight >= lifelineReinjection {
 			continue
 		}
@@ -108,6 +121,7 @@ func (s *Session) draftReinjection(d *draft, usable []*path, sending bool) *path
 				s.addReceipts(d, p) // no answer has gone ahead of it
 			}
 			s.charge(p, len(d.bytes))
+			n.nextAt += time.Duration(len(d.bytes)) * n.perByte
 			return p
 		}
 	}
@@ -135,7 +149,6 @@ func (s *Session) planReinjections(usable []*path, resuming bool) {
 	for alive && s.canOpen() && s.now-(*s.unsent.At(0)).standstill.since >= reinjectEvery/3 {
 		s.openNext()
 	}
-	every, least, budget := s.reinjectionRound()
 	timed, again := n.lookAt > 0, s.canOpen() || pending(&s.signals.urgent)
 	*n = reinjector{freshAt: n.freshAt, hurryTo: n.hurryTo}
 	for _, st := range s.streams {
@@ -144,11 +157,20 @@ func (s *Session) planReinjections(usable []*path, resuming bool) {
 		}
 		n.starving = n.starving || s.turns.crawling && !s.turns.ordered && st.short() && st.needsTurn() && s.now-st.standstill.since > starvingAfter
 	}
+	n.many = len(n.streams) > manyStreams
 	slices.SortFunc(n.streams, func(a, b *Stream) int {
-		return cmp.Or(cmp.Compare(a.standstill.rank(), b.standstill.rank()), cmp.Compare(a.reinjectedAt, b.reinjectedAt), cmp.Compare(a.id, b.id))
+		return cmp.Or(cmp.Compare(a.rank(), b.rank()), cmp.Compare(a.reinjectedAt, b.reinjectedAt), cmp.Compare(a.id, b.id))
 	})
 	if len(n.streams) > 0 || timed && s.turns.crawling {
 		n.quickest, n.paths = s.quickest(usable), slices.DeleteFunc(slices.Clone(s.paths), func(p *path) bool { return !s.worthTrying(p) })
+	}
+	every, least, budget := s.reinjectionRound()
+	if again && s.Congested() {
+		every = max(min(max(s.congestion.queue/2, reinjectEvery), reinjectCongestedEvery), s.restraint()/2)
+	}
+	least = max(least, s.leastProgress(every))
+	if len(n.streams) > crowdOfStreams {
+		s.control.Crowded()
 	}
 	// A path may be throttled by itself, so each gets the least whatever the others take.
 	bytes, copies := 0, 0
@@ -166,11 +188,27 @@ func (s *Session) planReinjections(usable []*path, resuming bool) {
 		}
 		st.tried()
 	}
-	if again && s.Congested() {
-		n.lookAt = s.now + max(min(max(s.congestion.queue/2, reinjectEvery), reinjectCongestedEvery), s.restraint()/2)
-	} else if again {
+	// A full queue would drop the end of a burst, and so the same streams each time.
+	if n.many && bytes+copies > reinjectionBurst {
+		n.perByte = every / time.Duration(bytes+copies)
+		n.nextAt = s.now - reinjectionBurst*n.perByte
+		slices.SortStableFunc(n.streams, func(a, b *Stream) int { return cmp.Compare(a.standstill.since, b.standstill.since) })
+	}
+	if again {
 		n.lookAt = s.now + every
 	}
+}
+
+// leastProgress returns the bytes that a round needs for every standing stream that is owed a try.
+// No mode of the session lowers that. Only the link's rate does, since more would be lost in its queue.
+func (s *Session) leastProgress(every time.Duration) int {
+	needed := 0
+	for _, st := range s.reinjections.streams {
+		if st.owedATry() {
+			needed += frameHeader + leastReinjectSize
+		}
+	}
+	return min(needed, int(s.pace()*progressShare*every.Seconds()))
 }
 
 // reinjectionRound returns the time between two rounds, and the least and the usual bytes in one.

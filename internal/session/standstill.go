@@ -19,8 +19,16 @@ type standstill struct {
 	bytes, confirm, everywhere bool
 }
 
-// rank puts streams that have had few tries first in a round.
-func (w *standstill) rank() int { return min(w.tries/eagerTries, 1) }
+// owedATry reports whether a stream that stands has gone without one for as long as any may.
+func (st *Stream) owedATry() bool { return st.s.now >= st.reinjectedAt+triedWithin }
+
+// rank puts streams that have had many tries last in a round. Among many others they might then never have another.
+func (st *Stream) rank() int {
+	if st.s.reinjections.many && st.owedATry() {
+		return 0
+	}
+	return min(st.standstill.tries/eagerTries, 1)
+}
 
 // waiting reports whether the peer would take bytes that it has not receipted.
 func (st *Stream) waiting() bool {
