@@ -34,6 +34,7 @@ func (x *Exit) judge(r *join.Request) (join.Welcome, fleet.Account) {
 		return x.gate.NotYet(x.env.Mesh, h.Intent, "the exit has not heard of this link"), fleet.Account{}
 	}
 	if w, barred := bar(x.standing(account), x.dateFor(h.Session), caughtUp); barred {
+		x.stateOffsets(h, account, &w)
 		return w, account
 	}
 	seatInDoubt := (h.Intent == join.Start || h.Intent == join.Takeover) && x.displaceAbandoned(account, h.Intent == join.Start)
@@ -44,6 +45,9 @@ func (x *Exit) judge(r *join.Request) (join.Welcome, fleet.Account) {
 	e.ledger.Withdraw(uint64(account.ID), h)
 	e.ledger.Lapse(now, uint64(account.ID), h)
 	e.expireIfDue(now)
+	if h.FinalsFrom > 0 { // its client has been told to go, and asks how far the streams got
+		e.endIfTurnedOut(now, account)
+	}
 	w := e.ledger.Judge(now, x.withPredecessors(), uint64(account.ID), h)
 	w.IPv6 = x.env.Egress.HasIPv6()
 	primary, linked := x.env.Mesh.Neighbour(h.Primary)

@@ -68,7 +68,7 @@ func (s *live) onNote(now session.Time, kind session.NoteKind, body []byte) {
 	case join.NoteFormer:
 		s.device.former, s.device.left = true, string(body) != join.SameAccount
 	case join.NoteGoodbye:
-		s.closeAt = min(s.closeAt, now+goodbyeLinger)
+		s.closeAt, s.farewell = min(s.closeAt, now+goodbyeLinger), true
 	case join.NoteHaveRelays:
 		// Only the first counts: from then on the exit knows what it has sent, and
 		// a client cannot make it rank the relays again with every packet.

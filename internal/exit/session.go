@@ -48,6 +48,8 @@ type live struct {
 	socketsRest session.Time // their timers are not looked at before then
 	// closeAt is set once the session only lingers to deliver its last notes.
 	closeAt session.Time
+	// farewell is set once the client has said goodbye, after which it asks for no offsets.
+	farewell bool
 	// steadyUntil is when a jump of the wall clock starts to count against the account.
 	steadyUntil session.Time
 
@@ -192,6 +194,9 @@ func (s *live) end(now session.Time, cause standby.Cause) {
 	for _, st := range s.sortedStreams() {
 		if st.tcp != nil {
 			st.record(st.tcp.Cut())
+		}
+		if s.farewell {
+			s.ledger.Forget(uint64(st.core.ID()))
 		}
 	}
 	if to, m, ok := s.ledger.End(now, cause); ok {

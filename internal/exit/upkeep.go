@@ -141,6 +141,7 @@ func (x *Exit) sweep() {
 		switch s := e.live; {
 		case s != nil:
 			flows := len(s.flows)
+			e.ledger.DropFormer(now)
 			s.closeIdleFlows(now)
 			s.releaseEmptied()
 			s.countEarlyReports()

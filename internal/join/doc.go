@@ -73,10 +73,11 @@
 // [Takeover] with that epoch and the newest generation it echoed: first to the
 // standby, then to the other exits by falling [Score]. An exit with a copy no
 // older than that answers Accepted, with a new Ticket and what it knows of each
-// stream. If More is set, the client drops that join and asks again with
-// FinalsFrom one past the last stream listed. It then resets its streams, but for
+// stream. The client resets its streams, but for
 // those that a [Pledge] lets it send again, adds one to its epoch, and goes on
-// as after Start. An exit with no such copy says
+// as after Start. If More is set, it meanwhile repeats the Takeover with a
+// FinalsFrom for each later page that it needs. Once the epoch has opened, those
+// pages come with [Stale]. An exit with no such copy says
 // NotHere. When every exit has said so or stayed silent, the session is lost,
 // and the client starts another under a new id. It asks again, though, if none
 // has answered and relays still reach one.
@@ -86,6 +87,7 @@
 // The primary, or after its death the standby, answers a Resume or a Takeover
 // that comes too late with [Expired] and the streams' final offsets, paged in
 // the same way. The client resets its streams and starts under a new id.
+// Every other answer that ends an epoch has those offsets too.
 //
 // # Drain and goodbye
 //

@@ -80,10 +80,12 @@ type Welcome struct {
 	// Uncopied is that standby's word, with NotHere, that it has recorded nothing of the epoch and never will.
 	Uncopied bool
 
-	// Finals are in rising order of stream. The exit may list any number; those
+	// Finals come with any verdict that ends the Hello's epoch. They are in rising order of stream. The exit may list any number; those
 	// that do not fit in the packet are left out, and More is set.
 	Finals []Final
 	More   bool
+	// Complete says that they are the primary's own, so nothing was delivered of a stream that has none.
+	Complete bool
 }
 
 // EndsAccount reports whether w refuses the account itself, and not only this session of it.
@@ -124,7 +126,7 @@ func (w *Welcome) marshal(room int) ([]byte, error) {
 	addField(&b, []byte(w.Reason))
 	addField(&b, page)
 	addField(&b, w.Advice)
-	b.AddUint8(packFlags(w.Primary == BothDark, w.Primary == Isolated, w.PrimaryParted, w.Primary == Refusing, w.StandbyRefusing, w.Uncopied, w.Lapsed))
+	b.AddUint8(packFlags(w.Primary == BothDark, w.Primary == Isolated, w.PrimaryParted, w.Primary == Refusing, w.StandbyRefusing, w.Uncopied, w.Lapsed, w.Complete))
 	addField(&b, w.Substitutes)
 	addField(&b, AppendRelays(nil, w.Ways))
 	addRun(&b, w.FirstStandby)
@@ -156,7 +158,7 @@ func parseWelcome(p []byte) (Welcome, error) {
 		return Welcome{}, ErrMalformed
 	}
 	unpackFlags(flags, &alive, &w.HasCopy, &w.More, &w.Overloaded, &w.News, &w.IPv6, &gone, &w.StandbyGone)
-	unpackFlags(more, &dark, &isolated, &w.PrimaryParted, &refusing, &w.StandbyRefusing, &w.Uncopied, &w.Lapsed)
+	unpackFlags(more, &dark, &isolated, &w.PrimaryParted, &refusing, &w.StandbyRefusing, &w.Uncopied, &w.Lapsed, &w.Complete)
 	w.Primary = ConditionOf(alive, isolated, gone, refusing, dark)
 	w.Reason, w.Ways, w.FirstStandby = string(reason), ParseRelays(ways), readRun(&s)
 	readField(&s, &w.Leads) // an earlier release has zeros here, or nothing

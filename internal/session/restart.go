@@ -58,7 +58,7 @@ func (st *Stream) recallable(from StreamID) bool {
 func (s *Session) EndStarted(now Time, reason Reason, from StreamID) {
 	s.now = now
 	for _, st := range s.sortedStreams() {
-		unconfirmed := st.cut == nil && st.in.Whole() && st.out.Ended() && !st.Delivered()
+		unconfirmed := st.mayBeWhole() && !st.Delivered()
 		if !st.recallable(from) && !unconfirmed {
 			st.end(reason, Final{})
 		}

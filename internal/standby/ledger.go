@@ -114,7 +114,13 @@ type Ledger struct {
 	deposits
 
 	streams table
-	routes  []Route // replaced whole, never changed
+	// complete is set in a Tombstone that was the Primary, and so knows of every stream.
+	complete bool
+	// former is what a Primary knew of the epoch that it took over. It is kept until formerTo, and never changed.
+	former   table
+	formerTo Time
+
+	routes []Route // replaced whole, never changed
 	// expiry is when the session lapses, or when a Tombstone's epoch ended.
 	expiry Time
 	// held postpones expiry for a client that was told to come back later.
@@ -152,19 +158,19 @@ func (l *Ledger) Hold(from, until Time) {
 	}
 }
 
-// Forgettable reports whether the ledger may be dropped. An expired session is
-// remembered for keep, so that its client is told so; keep is at least MinKeep.
+// Forgettable reports whether the ledger may be dropped. A session that expired, or was closed
+// with streams, is remembered for keep, so that its client is told how far they got; keep is at least MinKeep.
 func (l *Ledger) Forgettable(now Time, keep time.Duration) bool {
 	switch {
 	case l.role == Blank || l.role == Primary:
 		return l.role == Blank
-	case l.role == Tombstone && l.cause != Expired:
+	case l.role == Tombstone && l.cause != Expired && len(l.streams) == 0:
 		keep = MinKeep
 	}
 	return now > l.Expiry()+max(keep, MinKeep)
 }
 
-// DropFinals frees what a standby keeps of an expired epoch, and reports whether the ledger is such a one.
+// DropFinals frees what a standby keeps of an ended epoch, and reports whether the ledger is such a one.
 // The primary still has the exact offsets, and without them the client states those that were confirmed.
 func (l *Ledger) DropFinals() bool {
 	if l.role != Tombstone || l.source == 0 {
@@ -193,7 +199,8 @@ func (l *Ledger) expired(now Time) bool {
 func (l *Ledger) bury(now Time, cause Cause) {
 	l.role, l.cause, l.feed, l.routes, l.later = Tombstone, cause, nil, nil, nil
 	l.expiry, l.held = now, 0
-	if cause != Expired {
+	l.former, l.complete = nil, false
+	if cause == Superseded {
 		l.streams = nil
 	}
 }

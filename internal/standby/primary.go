@@ -362,6 +362,7 @@ func (l *Ledger) End(now Time, cause Cause) (to uint16, m Message, ok bool) {
 	}
 	standby := l.feed.standby
 	l.bury(now, cause)
+	l.complete = true
 	m = l.message(End)
 	m.Boot, m.Cause, m.Streams = standby.Boot, cause, l.streams.from(0)
 	return standby.ID, m, standby.Link != 0 && !m.lacksMandate()

@@ -31,15 +31,39 @@ func (l *Ledger) Judge(now Time, self Self, account uint64, h *join.Hello) join.
 		w.HasCopy = l.Covers(h) || l.Uncopied(self, h)
 	case join.NotHere:
 		w.Uncopied, w.HasCopy = l.Uncopied(self, h), l.Covers(h) || l.precedes(h)
-	case join.Expired:
-		w.Finals = l.streams.from(h.FinalsFrom)
 	case join.Accepted:
 		w.Ticket = join.Ticket{Boot: self.Boot, Issued: uint64(now)}
 		if h.Intent == join.Takeover && l.Covers(h) {
 			w.Finals = l.streams.from(h.FinalsFrom)
 		}
+		return w
 	}
+	l.State(account, h, &w)
 	return w
+}
+
+// State adds to an answer that accepts nothing what the ledger knows of the streams of the Hello's epoch,
+// if that is over or the client has left it.
+func (l *Ledger) State(account uint64, h *join.Hello, w *join.Welcome) {
+	switch {
+	case l.account != account, h.Intent == join.Ask, h.Intent == join.Start:
+	case l.pastTakeover(h):
+		w.Finals = l.former.from(h.FinalsFrom)
+	case l.epoch == h.Epoch && (l.role == Tombstone || h.Intent == join.Takeover || w.Verdict == join.Expired):
+		w.Finals, w.Complete = l.streams.from(h.FinalsFrom), l.complete
+	}
+}
+
+// pastTakeover reports whether h asks for a later page of the takeover that opened the present epoch.
+func (l *Ledger) pastTakeover(h *join.Hello) bool {
+	return h.Intent == join.Takeover && h.FinalsFrom > 0 && l.epoch == h.JoinEpoch()
+}
+
+// DropFormer frees the offsets of the epoch before this one, once no client can still be asking for them.
+func (l *Ledger) DropFormer(now Time) {
+	if now > l.formerTo {
+		l.former = nil
+	}
 }
 
 func (l *Ledger) verdict(now Time, self Self, h *join.Hello) join.Verdict {
@@ -47,7 +71,7 @@ func (l *Ledger) verdict(now Time, self Self, h *join.Hello) join.Verdict {
 	case h.Intent == join.Ask:
 		return join.Answer
 
-	case l.epoch > epoch, l.epoch == epoch && l.role == Tombstone && l.cause == Superseded:
+	case l.epoch > epoch, l.epoch == epoch && l.role == Tombstone && l.cause == Superseded, l.pastTakeover(h):
 		return join.Stale
 	case l.epoch == epoch && l.role == Primary:
 		return join.Accepted
@@ -127,6 +151,10 @@ func (l *Ledger) Commit(now Time, self Self, account uint64, h *join.Hello, tick
 		f.deposed = Peer{ID: l.source}
 		f.fencing = true
 	}
+	former := l.streams
 	*l = Ledger{session: l.session, account: account, role: Primary, epoch: h.JoinEpoch(), expiry: now + ticketLife, started: h.FirstStream, feed: f}
+	if len(former) > 1 { // the Welcome had the first
+		l.former, l.formerTo = former, now+longestLife
+	}
 	return Opened
 }

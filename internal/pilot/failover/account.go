@@ -70,6 +70,6 @@ func (s *Session) revoke(now Time, reason string) {
 	if s.endsClient() && !s.m.stopped {
 		s.m.lockOut(now, reason)
 	} else {
-		s.end(now, report.SessionLost, session.ReasonRevoked, nil, reason)
+		s.end(now, report.SessionLost, session.ReasonRevoked, reason)
 	}
 }

@@ -126,6 +126,9 @@ func (m *Manager) add(now Time, first []uint16, allFreeze bool) *Session {
 }
 
 func (m *Manager) remove(now Time, s *Session) {
+	for _, a := range s.audits {
+		a.abandon(now)
+	}
 	s.Detach(now)
 	s.DropAll(now)
 	s.Core.Fail(now, session.ReasonClosed)

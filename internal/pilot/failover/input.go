@@ -26,9 +26,6 @@ func (s owner) Hello(exit uint16, intent join.Intent) ([32]byte, join.Hello, boo
 	if intent == join.Ask {
 		h.FirstStream = uint64(s.Core.NextStream()) // the answer may be an offer of the next epoch
 	}
-	if s.search != nil {
-		h.FinalsFrom = s.search.candidate(exit).finalsFrom()
-	}
 	h.WasRefused = intent == join.Start && s.m.refusal != ""
 	if intent != join.Resume {
 		h.Client = s.m.client
@@ -48,13 +45,16 @@ func (s owner) HandlePacket(now Time, p joiner.Packet) {
 	}
 	s.m.host.Received(now, p.Join.Carrier, len(p.Plain)+join.Overhead)
 	if err := s.Core.HandlePacket(now, p.Join.Path, p.Number, p.Plain); err != nil {
-		s.end(now, report.SessionLost, session.ReasonLost, nil, err.Error())
+		s.end(now, report.SessionLost, session.ReasonLost, err.Error())
 	}
 }
 
 func (s owner) HandleWelcome(now Time, j *joiner.Join, w join.Welcome, keys *join.Keys) {
 	w.Reason = printable([]byte(w.Reason))
 	s.m.host.Welcomed(now, j, &w)
+	if w.Verdict != join.Accepted { // an offer's are only good if it is taken up
+		s.hearStatement(j, w)
+	}
 	switch {
 	case j.Intent == joiner.Inquiry:
 		s.handleInquiryAnswer(now, j, w)
@@ -92,12 +92,10 @@ func (s *Session) handleResumeAnswer(now Time, j *joiner.Join, w join.Welcome, k
 		}
 		s.TakeOver(now)
 	case join.Expired:
-		s.Detach(now)
-		s.beginSearch(join.Resume, s.exit)
-		s.handleSearchAnswer(now, j, w, keys)
+		s.end(now, report.SessionExpired, session.ReasonExpired, "")
 	case join.Refused:
 		s.m.refusal = w.Reason
-		s.end(now, report.SessionLost, session.ReasonForRefusal(w.EndsAccount()), nil, w.Reason)
+		s.end(now, report.SessionLost, session.ReasonForRefusal(w.EndsAccount()), w.Reason)
 	default:
 		s.heard, s.lost, s.notBefore = now, now, now+s.m.retryWait(w)
 	}

@@ -29,7 +29,7 @@ func (m *Manager) lockOut(now Time, reason string) {
 	m.lockout, m.refusal, m.place = lockout{on: true}, reason, place{}
 	m.host.Log(report.Event{Name: report.SessionRefused, Reason: reason})
 	for _, s := range m.sessions {
-		s.Detach(now)
+		s.endEpoch(now, session.ReasonRevoked)
 		s.Core.Fail(now, session.ReasonRevoked)
 		s.nextIdentity = nil
 		s.awaitRenewal(now)

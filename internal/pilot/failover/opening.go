@@ -33,7 +33,7 @@ func (s *Session) startsAgain(now Time, from uint16, w join.Welcome) bool {
 		return false
 	}
 	s.Core.Recall(session.StreamID(s.pledge.From))
-	s.Core.Restart(now, session.ReasonFailover, nil)
+	s.endEpoch(now, session.ReasonFailover)
 	s.begin(now, []uint16{from})
 	return true
 }

@@ -62,5 +62,5 @@ func (s *Session) turnAway(now Time, reason string) {
 	if !s.Superseded() {
 		s.m.place, s.m.refusal = place{}, reason
 	}
-	s.end(now, report.SessionRefused, session.ReasonTurnedAway, nil, reason)
+	s.end(now, report.SessionRefused, session.ReasonTurnedAway, reason)
 }

@@ -28,8 +28,7 @@ const (
 	maxRound = 12
 )
 
-// A search asks exits in turn to start a session, to take one over, or (with
-// intent Resume) for the rest of an expired one's offsets. An exit changes
+// A search asks exits in turn to start a session, or to take one over. An exit changes
 // nothing until it gets data, so several can be asked and the first to accept wins.
 type search struct {
 	intent   join.Intent
@@ -61,23 +60,11 @@ type candidate struct {
 	rechecked bool // it has been asked again, since its acceptance may have been out of date
 	// unreached is until when, in the same answers, a relay's word stands that it cannot reach the exit.
 	unreached time.Duration
-	finals    []session.Final // the pages so far
-}
-
-func (c *candidate) finalsFrom() uint64 {
-	if c == nil || len(c.finals) == 0 {
-		return 0
-	}
-	return uint64(c.finals[len(c.finals)-1].Stream) + 1
 }
 
 func (s *Session) beginSearch(intent join.Intent, first ...uint16) {
 	s.search = &search{intent: intent, first: first, began: s.m.answers.reading}
-	if intent == join.Resume {
-		s.search.asked = []*candidate{{exit: s.exit, giveUp: exitPatience}}
-	} else {
-		s.firstStream = s.Core.NextStream()
-	}
+	s.firstStream = s.Core.NextStream()
 	s.cutOff = false
 	s.m.host.Replan()
 }
@@ -96,7 +83,7 @@ func (s *Session) nextExit() (uint16, bool) {
 	q := s.search
 	askedEnough := len(q.asked) >= maxRound || s.m.lockout.on && len(q.asked) >= lockoutRound
 	stillFull := q.full >= fullRound && q.rounds > 0
-	if q.intent == join.Resume || askedEnough || stillFull {
+	if askedEnough || stillFull {
 		return 0, false
 	}
 	ranked := s.m.dir.Ranked(s.id)
@@ -224,11 +211,7 @@ func (s *Session) decline(now Time, c *candidate) {
 // endRound follows a round in which no exit accepted.
 func (s *Session) endRound(now Time) {
 	q := s.search
-	switch q.intent {
-	case join.Resume:
-		s.end(now, report.SessionExpired, session.ReasonExpired, q.asked[0].finals, "")
-		return
-	case join.Takeover:
+	if q.intent == join.Takeover {
 		for _, c := range q.asked {
 			if c.done && !c.slow && !slices.Contains(q.before, c.exit) {
 				q.before = append(q.before, c.exit)
@@ -253,7 +236,7 @@ func (s *Session) endRound(now Time) {
 		if s.overdue {
 			name, reason = report.SessionExpired, session.ReasonExpired
 		}
-		s.end(now, name, reason, nil, "no exit holds a copy")
+		s.end(now, name, reason, "no exit holds a copy")
 		return
 	}
 	if s.m.lockout.on && q.refused {
@@ -298,28 +281,19 @@ func (s *Session) handleSearchAnswer(now Time, j *joiner.Join, w join.Welcome, k
 	}
 	// The other links asked the same question, and it has been answered.
 	s.Drop(now, func(o *joiner.Join) bool { return o.Exit == c.exit })
-	if w.Verdict == join.Accepted && q.intent != join.Resume && j.MayBeDated() && !c.rechecked {
+	if w.Verdict == join.Accepted && j.MayBeDated() && !c.rechecked {
 		c.rechecked, c.giveUp = true, max(c.giveUp, elapsed+exitPatience) // only once, so no link or relay can keep a session from starting
 		return
 	}
 
 	switch w.Verdict {
-	case join.Accepted, join.Expired:
-		for _, f := range w.Finals {
-			c.finals = append(c.finals, session.Final{Stream: session.StreamID(f.Stream), Delivered: f.Delivered, Exact: f.Exact, End: f.End})
-		}
-		switch {
-		case w.More && q.intent != join.Start && len(c.finals) < maxFinals:
-			c.giveUp = elapsed + exitPatience
-		case w.Verdict == join.Expired && q.intent != join.Start:
-			if q.intent == join.Resume && !w.More { // a primary that has restarted answers a takeover from a copy, which may lack streams
-				c.finals = s.Core.WithUnheard(c.finals)
-			}
-			s.end(now, report.SessionExpired, session.ReasonExpired, c.finals, "")
-		case w.Verdict == join.Accepted && q.intent != join.Resume:
-			s.enterEpoch(now, j, w, keys, c.finals)
-		default:
-			c.done = true
+	case join.Accepted:
+		s.hearStatement(j, w)
+		s.enterEpoch(now, j, w, keys)
+	case join.Expired:
+		c.done = true
+		if q.intent == join.Takeover {
+			s.end(now, report.SessionExpired, session.ReasonExpired, "")
 		}
 	case join.RetryAfter:
 		wait := s.m.retryWait(w)
@@ -344,9 +318,6 @@ func (s *Session) handleSearchAnswer(now Time, j *joiner.Join, w join.Welcome, k
 		}
 	}
 }
-
-// maxFinals bounds what an exit can make the client hold.
-const maxFinals = 1 << 16
 
 // unreached takes a relay's word that it cannot reach an exit.
 func (q *search) unreached(m *Manager, exit uint16) {

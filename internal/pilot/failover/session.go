@@ -62,8 +62,10 @@ type Session struct {
 	absence
 	silence
 	holders
-	notice notice
-	cuts   cuts
+	statement statement // of this epoch, if an exit has made one
+	audits    []*audit  // of earlier ones
+	notice    notice
+	cuts      cuts
 
 	draining  bool
 	relinked  bool // it drains only because the client has another account
@@ -141,14 +143,13 @@ func (s *Session) begin(now Time, first []uint16) {
 }
 
 // end resets the streams that were sent, and starts again.
-func (s *Session) end(now Time, name report.EventName, reason session.Reason, finals []session.Final, why string) {
+func (s *Session) end(now Time, name report.EventName, reason session.Reason, why string) {
 	s.log(report.Event{Name: name, Exit: s.exit, Epoch: uint64(s.epoch), Reason: why})
 	s.m.expired = name == report.SessionExpired
 	if s.m.expired {
 		s.m.expiredAt = now
 	}
-	s.Detach(now)
-	s.Core.Restart(now, reason, finals)
+	s.endEpoch(now, reason)
 	s.begin(now, nil)
 }
 
@@ -167,7 +168,7 @@ func (s *Session) TakeOver(now Time) {
 }
 
 // enterEpoch makes j's exit the primary.
-func (s *Session) enterEpoch(now Time, j *joiner.Join, w join.Welcome, keys *join.Keys, finals []session.Final) {
+func (s *Session) enterEpoch(now Time, j *joiner.Join, w join.Welcome, keys *join.Keys) {
 	s.DropAll(now)
 	name := report.SessionStarted
 	if s.search.intent == join.Takeover {
@@ -180,7 +181,7 @@ func (s *Session) enterEpoch(now Time, j *joiner.Join, w join.Welcome, keys *joi
 		if s.pledge.Made && w.Untouched > 0 {
 			s.Core.Recall(session.StreamID(max(s.pledge.From, w.Untouched)))
 		}
-		s.Core.Restart(now, session.ReasonFailover, finals)
+		s.endEpoch(now, session.ReasonFailover)
 	}
 	s.search, s.exit, s.ticket, s.noIPv6 = nil, j.Exit, w.Ticket, !w.IPv6
 	s.epoch, s.entered = s.epoch+1, now
@@ -213,6 +214,7 @@ func (s *Session) addPath(now Time, j *joiner.Join, keys *join.Keys) {
 
 func (s *Session) plan(now Time) {
 	host := s.m.host
+	s.planAudits(now)
 	s.planOutlived(now)
 	s.planLapse(now)
 	s.keepPlace(now)
@@ -222,9 +224,9 @@ func (s *Session) plan(now Time) {
 	case s.epoch > 0 && s.Troubled && host.Due(now, s.giveUpAt()):
 		s.nextIdentity = nil
 		if s.emptied {
-			s.end(now, report.SessionLost, session.ReasonLost, nil, "its standby did not return in time")
+			s.end(now, report.SessionLost, session.ReasonLost, "its standby did not return in time")
 		} else {
-			s.end(now, report.SessionExpired, session.ReasonExpired, nil, "no exit could be reached in time")
+			s.end(now, report.SessionExpired, session.ReasonExpired, "no exit could be reached in time")
 		}
 	case s.search != nil:
 		s.planSearch(now)

@@ -146,10 +146,18 @@ func (g *Group) mayAskAgain(now Time, asked []*Join) bool {
 	return len(asked) == 0 || g.table.net.Due(now, last+AskEvery)
 }
 
-func (g *Group) begin(now Time, c Carrier, exit uint16, intent join.Intent) {
+// Ask begins one more handshake on a carrier, for the sake of its answer alone. It returns nil if there is no room.
+func (g *Group) Ask(now Time, c Carrier, exit uint16, intent join.Intent) *Join {
+	if !hasRoom(g.table.On(c.ID), true) {
+		return nil
+	}
+	return g.begin(now, c, exit, intent)
+}
+
+func (g *Group) begin(now Time, c Carrier, exit uint16, intent join.Intent) *Join {
 	key, h, ok := g.owner.Hello(exit, intent)
 	if !ok {
-		return
+		return nil
 	}
 	g.lastPath++
 	s, slot := g.table.freeSlot(c.ID)
@@ -161,9 +169,11 @@ func (g *Group) begin(now Time, c Carrier, exit uint16, intent join.Intent) {
 	} else {
 		j.hello, err = join.Initiate(key, slot, h)
 	}
-	if err == nil { // an exit whose key is unusable is as good as silent
-		s.joins = append(s.joins, j)
+	if err != nil {
+		return nil // an exit whose key is unusable is as good as silent
 	}
+	s.joins = append(s.joins, j)
+	return j
 }
 
 // AddPath hands an accepted join to the core, in place of any earlier one on its carrier.
