@@ -16,10 +16,16 @@ const (
 	Admins  Table = 13 // of the accounts service, by a hash of the secret
 )
 
-// CastingVote has one cell, which names the database of the accounts service that may give out names with just half of the exits.
-const CastingVote Table = 8
+// ServiceFacts has what the accounts service's databases must agree on. Each row has one cell.
+const ServiceFacts Table = 8
 
-// Delegable has a bit for each table that a delegated key may sign. Tables 9 to 11 are kept for its later needs.
+// Its keys.
+const (
+	CastingVote = iota // names the database that may give out names with just half of the exits
+	GivesCells         // has no value, and says that some instance gives out cells
+)
+
+// Delegable has a bit for each table that a delegated key may sign. Tables 9 and 10 are kept for its later needs.
 const Delegable uint64 = 1<<Accounts | 1<<Merges | 0xf<<8
 
 // An entry that a delegated key signs has, in place of the usual kind,

@@ -9,6 +9,7 @@ import (
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/fleet/directory"
+	"larchway.example/larchway/internal/fleet/entry"
 	"larchway.example/larchway/internal/fleet/logdb"
 )
 
@@ -195,14 +196,12 @@ func (s *Service) commit(ctx context.Context, st state, lease *lease, batch []*j
 	return order, err
 }
 
-const cellsNote = "cells"
-
 // shareCells lets every instance issue accounts that only cells will serve, once one instance gives those out.
 func shareCells(tx *logdb.Tx, r *authority.Registrar) {
-	if tx.Note(cellsNote) != nil {
+	if len(tx.Row(entry.ServiceFacts, entry.GivesCells)) > 0 {
 		r.HasCells = true
 	} else if r.HasCells {
-		tx.SetNote(cellsNote, []byte{1})
+		tx.Write(entry.ServiceFacts, []entry.Row{{Key: entry.GivesCells, Cells: entry.NewCells(entry.Cell{})}})
 	}
 }
 

@@ -40,9 +40,6 @@ func (s *Service) round(ctx context.Context, st *state, round int) error {
 	var untidy bool
 	read := func(tx *logdb.Tx) error {
 		life, untidy = tx.Life(), !tx.Whole() || tx.HasOrphans()
-		if st.fault != nil && s.registrar.HasCells { // the database may be a new one
-			tx.SetNote(cellsNote, []byte{1})
-		}
 		return cmp.Or(tx.Claim(), tx.CheckKey(), s.readTables(tx, st))
 	}
 	run := s.db.View
@@ -56,6 +53,11 @@ func (s *Service) round(ctx context.Context, st *state, round int) error {
 	if life != st.life {
 		if err := s.catchUp(ctx, st.exits, life); err != nil {
 			return err
+		}
+		if s.registrar.HasCells {
+			if err := s.db.During(life).Update(func(tx *logdb.Tx) error { shareCells(tx, new(*s.registrar)); return nil }); err != nil {
+				return err
+			}
 		}
 		st.life = life
 		if err := s.db.Update(logdb.IndexSigners); err != nil {
@@ -148,7 +150,7 @@ func (s *Service) catchUp(ctx context.Context, exits []*exit, life string) error
 			s.even(ctx, e, life)
 		}
 	}
-	if all := len(s.nodes.Exits()); 2*have <= all {
+	if all := len(s.nodes.Exits()); !(reach{have, all}).most() {
 		_, cause := faults(exits)
 		return errors.Join(fmt.Errorf("it is catching up, which takes more than half of the %d exits, and %d have given it their log", all, have), cause)
 	}

@@ -35,7 +35,7 @@ type vote struct {
 
 // latestClaim returns the log's, and reports whether it names a writer.
 func latestClaim(tx *logdb.Tx, w directory.Writer) (_ entry.Cell, isOwn bool) {
-	c, _ := tx.Row(entry.CastingVote, 0).Get(0)
+	c, _ := tx.Row(entry.ServiceFacts, entry.CastingVote).Get(0)
 	return c, bytes.Equal(c.Value, nameInClaim(w))
 }
 
@@ -54,7 +54,7 @@ func (s *Service) takeVote(ctx context.Context, l *lease) error {
 			claim, isOwn := latestClaim(tx, l.Writer)
 			if !isOwn { // or else another instance on this database has made it
 				claim = entry.Cell{Stamp: max(claim.Stamp+1, entry.StampAt(uint64(time.Now().UnixNano()))), Value: nameInClaim(l.Writer)}
-				tx.Write(entry.CastingVote, []entry.Row{{Cells: entry.NewCells(claim)}})
+				tx.Write(entry.ServiceFacts, []entry.Row{{Key: entry.CastingVote, Cells: entry.NewCells(claim)}})
 			}
 			claimed.stamp = claim.Stamp
 		})
