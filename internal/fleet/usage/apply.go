@@ -52,7 +52,8 @@ func (m *Meter) Apply(id fleet.AccountID, s Seat, limit int) (lost, settled bool
 	// Only older sessions answer an application, so it begins again when a new one appears, and once it would be the younger.
 	first, had := m.seats.get(id)[s.application().ID]
 	overtaken := newest > first.newest || first.Since <= newest && newest < s.Since
-	if age := s.Since - first.Since; !had || first.distance != ownSeat || age < 0 || age > SeatLease.Milliseconds() || overtaken {
+	lapsed := first.refused && !lost && free <= 0 // the answers that refused it, as in a failover, so it must be answered anew
+	if age := s.Since - first.Since; !had || first.distance != ownSeat || age < 0 || age > SeatLease.Milliseconds() || overtaken || lapsed {
 		if !had && crowded {
 			return lost, true
 		}

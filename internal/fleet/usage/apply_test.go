@@ -307,3 +307,35 @@ func TestAFormerPrimaryHearsWhatTheNextSaysOfASeat(t *testing.T) {
 		t.Error("a device too many can start here")
 	}
 }
+
+func TestAnOlderProcessHearsADeviceThatAsksAgain(t *testing.T) {
+	withFleet(t, 1, func(r *rig) {
+		older, own := r.exit(1), Seat{ID: 2, Since: 1000}
+		older.Sit(ada.ID, own)
+		older.hearSeats(Seats{ada.ID: {Seat{ID: 4, Since: 2000}.application()}}, fromItsExit)
+		older.upgrade(func() {})
+		for i := range int64(2 * maxSeats) { // at first under the id that it had, and then under new ones
+			again := Seat{ID: uint64(4 + 2*i), Since: 50_000 + i}.application()
+			older.SetSeats(Seats{ada.ID: {own, again}})
+			if _, until := own.Contest(older.Sit(ada.ID, own), 1); until < again.Since+SeatLease.Milliseconds() {
+				t.Fatalf("its session does not answer application %d", i)
+			}
+		}
+	})
+}
+
+func TestAnApplicationThatWasRefusedWaitsAgainForTheSeatThatRefusedIt(t *testing.T) {
+	var m Meter
+	m.Sit(ada.ID, Seat{ID: 2, Since: 1000, Until: 40_000})
+	m.Apply(ada.ID, Seat{ID: 4, Since: 10_000}, 1)
+	if lost, _ := m.Apply(ada.ID, Seat{ID: 4, Since: 11_000}, 1); !lost {
+		t.Fatal("it was not refused")
+	}
+	m.Sit(ada.ID, Seat{ID: 2, Since: 1000}) // as after a failover
+	if _, settled := m.Apply(ada.ID, Seat{ID: 4, Since: 25_000}, 1); settled {
+		t.Error("the other device had no time to answer")
+	}
+	if lost, settled := m.Apply(ada.ID, Seat{ID: 4, Since: 27_000}, 1); lost || !settled {
+		t.Error("it waits on for a device that is silent")
+	}
+}

@@ -1,6 +1,9 @@
 package usage
 
 import (
+	"maps"
+	"slices"
+
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/usage/sheet"
 )
@@ -25,6 +28,7 @@ func (k *Keeper) Yield(send func(Bundle)) {
 	k.signing.Unlock()
 	k.mu.Lock()
 	k.held, k.ask = nil, nil
+	k.seats = nil // or what it has heard at first hand would outrank the head's later word; its sessions take theirs again
 	k.mu.Unlock()
 	var b Bundle
 	for s := range k.holdings {
@@ -136,4 +140,14 @@ func (m *Meter) SitFor(id fleet.AccountID, seats []Seat) []Seat {
 }
 
 // SetSeats gives an older process what its head's SitFor has returned.
-func (m *Meter) SetSeats(seats Seats) { m.hearSeats(seats, fromAKeeper) }
+// It forgets the others, since no seat expires in such a process.
+func (m *Meter) SetSeats(seats Seats) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for id, present := range seats {
+		maps.DeleteFunc(m.seats.get(id), func(seat uint64, known knownSeat) bool {
+			return known.distance != ownSeat && !slices.ContainsFunc(present, func(s Seat) bool { return s.ID == seat })
+		})
+		m.noteSeatsLocked(id, fromAKeeper, present...)
+	}
+}
