@@ -197,8 +197,9 @@ func (o *older) hear(r olderReport) {
 	x, t := o.x, &o.x.family.olders
 	x.fleet.Usage().CountFor(r.Usage, r.Labelled)
 	t.mu.Lock()
-	if _, ok := t.all[o]; ok {
+	if last, ok := t.all[o]; ok {
 		t.all[o] = r
+		x.fleet.Usage().CedeFor(last.Devices, r.Devices)
 	}
 	t.mu.Unlock()
 	x.memory.share(t.total().Memory)

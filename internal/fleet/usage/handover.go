@@ -139,15 +139,28 @@ func (m *Meter) SitFor(id fleet.AccountID, seats []Seat) []Seat {
 	return all[id]
 }
 
+// CedeFor has the head give up those of an older process's seats that it no longer has. Another exit may have taken their sessions over.
+func (m *Meter) CedeFor(had, has Seats) {
+	for id, seats := range had {
+		for _, s := range seats {
+			if !s.isAmong(has[id]) {
+				m.Cede(id, s)
+			}
+		}
+	}
+}
+
+func (s Seat) isAmong(seats []Seat) bool {
+	return slices.ContainsFunc(seats, func(o Seat) bool { return o.ID == s.ID })
+}
+
 // SetSeats gives an older process what its head's SitFor has returned.
 // It forgets the others, since no seat expires in such a process.
 func (m *Meter) SetSeats(seats Seats) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for id, present := range seats {
-		maps.DeleteFunc(m.seats.get(id), func(seat uint64, known knownSeat) bool {
-			return known.distance != ownSeat && !slices.ContainsFunc(present, func(s Seat) bool { return s.ID == seat })
-		})
+		maps.DeleteFunc(m.seats.get(id), func(_ uint64, s knownSeat) bool { return s.distance != ownSeat && !s.isAmong(present) })
 		m.noteSeatsLocked(id, fromAKeeper, present...)
 	}
 }
