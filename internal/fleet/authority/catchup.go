@@ -45,8 +45,10 @@ func (a *Authority) CatchUp(claims []ledger.Claim) (news News, err error) {
 	var unsettled, chores bool
 	err = a.view(func(tx *logdb.Tx) error {
 		unsettled, news.Forked = tx.Note(logdb.NodesNote) != nil, !tx.Whole()
-		chores = tx.Note(logdb.NamesakesNote) != nil || tx.HasOrphans()
-		return a.loadMirrors(tx)
+		err := a.loadMirrors(tx)
+		outdated := a.sharedMirrorsDiffer(tx) || a.allPagesDiffer(tx) // a service may have joined the fork that caused that
+		chores = tx.Note(logdb.NamesakesNote) != nil || tx.HasOrphans() || outdated
+		return err
 	})
 	if err == nil && (unsettled || len(claims) > 0) {
 		err = a.catchUpNodes(claims, &news)
@@ -56,7 +58,7 @@ func (a *Authority) CatchUp(claims []ledger.Claim) (news News, err error) {
 	}
 	return news, a.update(func(tx *logdb.Tx) error {
 		adopted := tx.AdoptOrphans() > 0
-		if shared, ok := tx.Row(entry.Keys, 0).Get(sharedMirrors); ok && !slices.Equal(a.sealer.openDetails(shared.Value), a.mirrorsText()) {
+		if a.sharedMirrorsDiffer(tx) {
 			a.shareMirrors(tx)
 		}
 		if err := a.sumUpPages(tx); err != nil {

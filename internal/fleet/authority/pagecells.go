@@ -73,17 +73,22 @@ func (a *Registrar) storePages(tx *logdb.Tx, p Pages, given []string) error {
 	return a.sumUpPages(tx)
 }
 
+// allPagesDiffer compares that cell with the settings that were loaded.
+func (a *Registrar) allPagesDiffer(tx *logdb.Tx) bool {
+	text := pagesText(Pages{})
+	if all, ok := tx.Row(entry.Keys, 0).Get(allPages); ok {
+		text = a.sealer.openDetails(all.Value)
+	}
+	return !bytes.Equal(text, pagesText(a.pages))
+}
+
 // sumUpPages loads the settings, and has allPages say the same. That is stamped just after the last, so it overrules nothing that it has missed.
 func (a *Registrar) sumUpPages(tx *logdb.Tx) error {
-	if err := a.loadPages(tx); err != nil {
+	if err := a.loadPages(tx); err != nil || !a.allPagesDiffer(tx) {
 		return err
 	}
-	old, had := tx.Row(entry.Keys, 0).Get(allPages)
-	text := pagesText(a.pages)
-	if !had && bytes.Equal(text, pagesText(Pages{})) || bytes.Equal(text, a.sealer.openDetails(old.Value)) {
-		return nil
-	}
-	cell := entry.Cell{Field: allPages, Stamp: old.Stamp + 1, Value: a.sealer.sealDetails(text)}
+	old, _ := tx.Row(entry.Keys, 0).Get(allPages)
+	cell := entry.Cell{Field: allPages, Stamp: old.Stamp + 1, Value: a.sealer.sealDetails(pagesText(a.pages))}
 	a.write(tx, entry.Keys, []entry.Row{{Cells: entry.NewCells(cell)}})
 	return nil
 }

@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"math"
@@ -95,6 +96,11 @@ const sharedMirrors = entry.FirstSealed
 func (a *Registrar) mirrorsText() []byte {
 	text, _ := json.Marshal(a.mirrors) // it has no field that could fail
 	return text
+}
+
+func (a *Registrar) sharedMirrorsDiffer(tx *logdb.Tx) bool {
+	shared, ok := tx.Row(entry.Keys, 0).Get(sharedMirrors)
+	return ok && !bytes.Equal(a.sealer.openDetails(shared.Value), a.mirrorsText())
 }
 
 func (a *Registrar) shareMirrors(tx *logdb.Tx) {
