@@ -10,15 +10,21 @@ import (
 
 func (s *live) holder() accounts.Holder { return accounts.Holder(s.account.ID) }
 
-// admitsSocket reports whether the session may have one more stream or flow, when it
-// has so many of that kind. If it is refused, or soon will be, it is asked to move.
-func (s *live) admitsSocket(has int) bool {
+// admitsSocket reports whether the session may have one more stream or flow, when it has so many of that kind.
+func (s *live) admitsSocket(has int) bool { return s.admitsUsersSocket(has, 0) }
+
+// admitsUsersSocket is for a user of a shared session, whose own count twice, which leaves room for other users.
+// The session is asked to move if it is refused, or soon will be, but not for the sake of one user.
+func (s *live) admitsUsersSocket(has, own int) bool {
 	m, sockets, now := s.exit.memory, s.exit.accounts.Sockets, s.exit.now()
 	has = max(has, int(sockets.Held(s.holder())))
-	if !m.admitsSocket(has) || s.isNewcomer(now) && m.pressure() >= admission.Newcomers {
+	unwelcome := s.isNewcomer(now) && m.pressure() >= admission.Newcomers
+	if unwelcome || !m.admitsSocket(has+own) {
 		largest, _ := sockets.Largest()
 		sockets.Dropped(largest)
-		s.crowdOut(now)
+		if unwelcome || m.nearsLimit(has) {
+			s.crowdOut(now)
+		}
 		return false
 	}
 	s.settle()

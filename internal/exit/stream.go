@@ -89,7 +89,7 @@ func (s *live) openStream(now session.Time, core *session.Stream) {
 		st.reset(now, session.ReasonForbidden, nothing)
 	case s.leaving.overdue(now):
 		st.reset(now, session.ReasonDrained, nothing)
-	case !s.admitsSocket(s.charged + core.UsersStreams()): // they count twice, which leaves room for other users
+	case !s.admitsUsersSocket(s.charged, core.UsersStreams()):
 		st.reset(now, session.ReasonBusy, nothing)
 	default:
 		st.cost = streamCost

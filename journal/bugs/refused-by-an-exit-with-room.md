@@ -9,6 +9,9 @@
 | One account got 3,561 connections to one server, and then 32 to any other | One quota covered all destinations, though Linux's search for a port is slow only at the crowded one | The quota is for each destination, and one account may have three quarters of it, about 10,500 | `TestAnAccountLacksPortsOnlyWhereTheyAreScarce` |
 | The status had no warning | Only a shared client noted the exit's refusals | Every client does | `TestTheStatusShowsThatTheExitRefusesAConnection` |
 
+At first a gateway's session was also moved when only one of its devices had its share. In the next session that device's earlier streams no longer counted against it, so it took the others' room,
+which `TestADeviceThatFillsTheExitShutsNoOtherOut` showed. Only the account's own share now moves a session.
+
 A crashed client's sockets stay until its session expires, since the exit cannot tell a crash from an outage.
 
 **Cost.** At an exit of 128 MiB, an account's streams beyond the first 32 are wide only by loan, and so fewer can be fast at once. An account that asks for all it can get now reaches its share at each exit by itself, where it needed several sessions.
