@@ -44,6 +44,8 @@ type Status struct {
 	Idle     bool   `json:"idle"`      // only keep-alives are sent
 	Streams  int    `json:"streams"`
 	Relays   int    `json:"relays"` // how many the client knows
+	// SameMachine says that Exit and Standby run on one machine, so the session would not survive its loss.
+	SameMachine bool `json:"same_machine,omitempty"`
 
 	BytesSent     uint64        `json:"bytes_sent"` // payload, over all sessions so far
 	BytesReceived uint64        `json:"bytes_received"`

@@ -94,3 +94,6 @@ func (h Hosted) Held() int64 {
 func (h Hosted) Fill(share float64) {
 	h.x.memory.floors.Add(int64(share * float64(h.x.memory.floorLimit)))
 }
+
+// AddPassing counts so many more such sessions as taken over beyond the exit's room.
+func (h Hosted) AddPassing(n int64) { h.x.passing.Add(n) }

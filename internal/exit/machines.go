@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"larchway.example/larchway/internal/base/statefile"
 )
@@ -20,6 +21,13 @@ type machines struct {
 	mu      sync.Mutex
 	byExit  map[uint16][]netip.Prefix // replaced whole, never changed
 	unsaved bool
+	// housemates are the exits that run on this machine. Every turn of a session reads them.
+	housemates atomic.Pointer[[]uint16]
+}
+
+func (t *machines) hasHousemate(exit uint16) bool {
+	exits := t.housemates.Load()
+	return exits != nil && slices.Contains(*exits, exit)
 }
 
 func (t *machines) get() map[uint16][]netip.Prefix {
@@ -70,11 +78,14 @@ func (x *Exit) loadMachines() error {
 // findHousemates tells the egress of the exits that run on this machine.
 func (x *Exit) findHousemates() {
 	machines := x.machines.get()
+	var housemates []uint16
 	for _, p := range x.fleet.Peers() {
 		if x.egress.OnThisMachine(p.Addr.Addr(), machines[p.ID]) {
 			x.egress.ShareMachine(x.node.ID, p.ID, p.Addr.Addr())
+			housemates = append(housemates, p.ID)
 		}
 	}
+	x.machines.housemates.Store(&housemates)
 }
 
 // tendMachines tells the others of this machine, forgets retired exits' and stores the rest.

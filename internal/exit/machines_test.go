@@ -9,6 +9,8 @@ import (
 
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/join"
+	"larchway.example/larchway/internal/session"
 )
 
 // This test only asks the policy; it sends nothing to the address.
@@ -55,4 +57,14 @@ func TestAnExitTellsTheOthersWhichAddressesItHasNow(t *testing.T) {
 	eventually(t, "the address to be refused", func() bool { return !x.egress.Permits(given) })
 	other.tendMachines()
 	eventually(t, "word that it has given the address up", func() bool { return x.egress.Permits(given) })
+}
+
+func TestAClientIsToldThatItsStandbyIsOnTheSameMachine(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil)
+	p := r.play(r.exits[0], r.account(fleet.Account{}))
+	p.until("word of it", func() bool {
+		p.to.update(func(*live, session.Time) {}) // as its next keep-alive would
+		return must(join.ParseStandby(p.notes[join.NoteStandby])).SameMachine
+	})
 }

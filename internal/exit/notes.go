@@ -23,6 +23,7 @@ const outage = 2 * time.Second
 type notesSent struct {
 	standby   standby.Announcement
 	card      []byte         // of that standby
+	housemate bool           // it runs on this machine
 	standbyAt session.Time   // when it was told that an earlier one was lost or replaced, or zero
 	revoked   bool           // the session is served no more, and its streams are reset
 	refusal   session.Reason // for this reason
@@ -190,12 +191,13 @@ func (s *live) noteStandby(now session.Time) {
 			a.Generation, a.Exit, a.Missing = told.Generation, told.Exit, a.Missing || told.Missing
 		}
 	}
-	if a == s.told.standby {
+	housemate := a.Generation != 0 && s.exit.machines.hasHousemate(a.Exit)
+	if a == s.told.standby && housemate == s.told.housemate {
 		return
 	}
-	if s.told.standby.Generation != 0 {
+	if a != s.told.standby && s.told.standby.Generation != 0 {
 		s.told.standbyAt = now
 	}
-	s.told.standby = a
-	s.core.SetNote(now, join.NoteStandby, join.Standby{Generation: a.Generation, Card: s.told.card, Missing: a.Missing}.Marshal())
+	s.told.standby, s.told.housemate = a, housemate
+	s.core.SetNote(now, join.NoteStandby, join.Standby{Generation: a.Generation, Card: s.told.card, Missing: a.Missing, SameMachine: housemate}.Marshal())
 }

@@ -90,6 +90,12 @@ func (x *Exit) relieve() {
 			}
 		})
 	}
+	x.sessions.eachLive(func(s *live) {
+		if s.tenure == passing && x.now() >= s.opened+settleIn { // it could have gone, and must not keep others from passing
+			s.tenure = turnedDown
+			x.passing.Add(-1)
+		}
+	})
 	moveThose(func(s *live) bool { return s.charged+len(s.flows) == 0 })
 	if pressure >= admission.SomeSockets {
 		moveThose(func(*live) bool { return true })

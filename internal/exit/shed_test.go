@@ -124,3 +124,17 @@ func TestAnExitStaysClosedOnlyForAsLongAsItWasBehind(t *testing.T) {
 		}
 	}
 }
+
+func TestASessionThatNeverLeavesKeepsNoOtherFromPassing(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	r := newRig(t, smallest)
+	x := r.exits[0]
+	r.play(x, r.account(fleet.Account{}))
+	x.update(func(s *live, now session.Time) {
+		s.passThrough(now)
+		s.opened = now - settleIn
+	})
+	fillTo(x, admission.Full)
+	eventually(t, "its place to be free", func() bool { return x.passing.Load() == 0 })
+}

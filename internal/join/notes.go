@@ -107,12 +107,14 @@ type Standby struct {
 	// Missing says that no standby can be had just now, so nothing is being
 	// confirmed. The one named is still the best place to try a takeover.
 	Missing bool
+	// SameMachine says that it runs on the primary's machine, so one loss of power would end both.
+	SameMachine bool
 }
 
 // Marshal returns the note's body.
 func (n Standby) Marshal() []byte {
 	p := binary.BigEndian.AppendUint32(nil, n.Generation)
-	return append(append(p, packFlags(n.Missing)), n.Card...)
+	return append(append(p, packFlags(n.Missing, n.SameMachine)), n.Card...)
 }
 
 // ParseStandby decodes a NoteStandby. Card points into p.
@@ -122,7 +124,7 @@ func ParseStandby(p []byte) (n Standby, err error) {
 	if !s.ReadUint32(&n.Generation) || !s.ReadUint8(&flags) {
 		return Standby{}, ErrMalformed
 	}
-	unpackFlags(flags, &n.Missing)
+	unpackFlags(flags, &n.Missing, &n.SameMachine)
 	n.Card = s
 	return n, nil
 }

@@ -64,3 +64,45 @@ func TestAFullSurvivorSaysSoAndItsUsersAreServedOnceThereIsRoom(t *testing.T) {
 		})
 	}
 }
+
+func TestNewStreamsDoNotWaitForAStandbyThatPutsOffTheTakeover(t *testing.T) {
+	seeds(t, "lossy", func(_ *testing.T, w *world) time.Duration {
+		held, full := w.busy(), w.standby()
+		full.Fill(overfull)
+		defer full.Fill(-overfull)
+		full.AddPassing(100_000)
+		w.primary().Crash()
+		w.Run(3 * second)
+		took := w.mustFetch(10_000, 5*second)
+		w.Run(20 * second)
+		full.AddPassing(-100_000)
+		if w.until(15*second, "the reset", held.done); held.reason() != "failover" {
+			w.t.Errorf("the open stream ended as %s", held.reason())
+		}
+		w.expect(report.SessionLost, 0)
+		return took
+	})
+}
+
+func TestAClientWhoseTakeoverIsPutOffSaysThatTheExitsAreFull(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, "clean", 1)
+	w.busy()
+	full := w.standby()
+	full.Fill(overfull)
+	full.AddPassing(100_000)
+	for _, x := range w.Exits {
+		if x != full {
+			x.Crash()
+		}
+	}
+	w.Run(15 * second)
+	for range 80 {
+		w.Run(5 * second)
+		w.expectState(report.Full)
+	}
+	full.Fill(-overfull)
+	w.mustFetch(10_000, 15*second)
+	w.until(15*second, "the failover", func() bool { return w.count(report.Failover) == 1 })
+	w.expect(report.SessionLost, 0)
+}

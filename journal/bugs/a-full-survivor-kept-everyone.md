@@ -9,4 +9,7 @@
 **Fix.** An exit keeps its last room for the sessions that it already serves, passes takeovers through a few at a time, and moves sessions whenever another exit has room (`exit/shed.go`).
 [The design](../overload-that-ends.md) has the options and the cost. A moment's strain also no longer closes an exit for 20 s.
 
+A client whose takeover was put off had three faults of its own. Its new streams waited a minute beside an exit with room, its status said that no exit answered, and it gave the session up after six minutes although the exit was keeping it.
+It now starts a second session at once, which says so if all exits are full, and waits for its offsets for as long as it is asked to.
+
 **Tests.** `TestAFullExitMovesItsSessionsToOneWithRoom`, `TestACrowdThatIsTakenOverLeavesRoomForThoseThatWereThere`, `TestAnExitStaysClosedOnlyForAsLongAsItWasBehind`, and those of `internal/pilot/overload_test.go`.

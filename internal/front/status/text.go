@@ -71,6 +71,9 @@ func WriteText(out io.Writer, st report.Status) error {
 		fmt.Fprintf(w, "resume\t%s\n", deadline(st.Time, st.ResumeBy, "streams wait until"))
 	}
 	fmt.Fprintf(w, "session\texit %s, standby %s, streams %d\n", node(st.Exit), node(st.Standby), st.Streams)
+	if st.SameMachine {
+		fmt.Fprint(w, "\tboth exits run on one machine, so its loss would end the session\n")
+	}
 	fmt.Fprintf(w, "traffic\t%s down, %s up\n", size(st.BytesReceived), size(st.BytesSent))
 	fmt.Fprintf(w, "path\t%d ms round trip, %.0f%% loss\n", st.RTT.Milliseconds(), 100*st.Loss)
 	fmt.Fprintf(w, "dials\t%d of %d in the last minute", len(st.Gate.Recent), st.Gate.Limit)

@@ -193,6 +193,9 @@ func (e Exit) Held() int64 { return e.x.run.Held() }
 // Fill has other users take a share of its memory, or give it back if that is negative.
 func (e Exit) Fill(share float64) { e.x.run.Fill(share) }
 
+// AddPassing has so many other users wait to pass through it, or leave if that is negative.
+func (e Exit) AddPassing(n int64) { e.x.run.AddPassing(n) }
+
 // Kill cuts its power, so the others notice only its silence.
 func (e Exit) Kill() {
 	e.x.w.note(e.x.fault(history.PowerLoss))

@@ -38,6 +38,7 @@ type absence struct {
 	waiting  bool // session_waiting was logged, and session_resumed is owed
 	lost     Time // the five minutes run from then
 	welcomed Time // when a join was last accepted, which may have restarted the exit's clock
+	putOff   Time // when an exit with no room last asked the takeover to wait, which stops the exit's clock
 	lapsed   bool // they are over
 	overdue  bool // its exit may never have had the session, and owes it no longer
 	outlived outlived
@@ -72,7 +73,7 @@ func (s *Session) lapseAt() Time { return max(s.lost, s.welcomed) + lapseAfter }
 
 // giveUpAt returns when s ends with no word from an exit.
 func (s *Session) giveUpAt() Time {
-	at := max(max(s.heard, s.outlived.redated, s.outlived.returned)+giveUpAfter, s.m.woke+wakeGrace)
+	at := max(max(s.heard, s.putOff, s.outlived.redated, s.outlived.returned)+giveUpAfter, s.m.woke+wakeGrace)
 	if s.lapsed && s.m.expiredAt >= s.lost+session.ResumeWindow {
 		at = min(at, s.m.expiredAt+siblingGrace)
 	}

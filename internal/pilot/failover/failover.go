@@ -327,6 +327,7 @@ func (m *Manager) Describe(status *report.Status, clock func(Time) time.Time) {
 		if s.standbyMissing {
 			status.Standby = 0
 		}
+		status.SameMachine = status.Standby != 0 && s.sameMachine
 		status.Idle, status.RTT, status.Loss = s.Core.Idle(), stats.RTT, stats.Loss
 		status.ResumeBy = (time.Time{})
 		if s.waiting {

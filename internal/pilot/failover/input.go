@@ -201,7 +201,7 @@ func (s *Session) handleStandby(now Time, n join.Standby) {
 	case !n.Missing && s.generation > 0 && (changed || s.standbyMissing):
 		s.log(report.Event{Name: report.StandbyChanged, Exit: s.standby})
 	}
-	s.standbyMissing = n.Missing
+	s.standbyMissing, s.sameMachine = n.Missing, n.SameMachine
 	s.Core.SetUnprotected(now, n.Missing)
 }
 

@@ -302,6 +302,9 @@ func (s *Session) handleSearchAnswer(now Time, j *joiner.Join, w join.Welcome, k
 		if q.intent == join.Start {
 			c.done = len(q.asked) >= maxAsked // leave room to ask the others
 			q.nextAt = 0
+		} else if w.Overloaded { // only the old streams need this exit
+			s.putOff = now
+			s.stepAside(now)
 		}
 	case join.Refused, join.Revoked:
 		c.done, q.refused, q.lapsed, s.m.refusal = true, true, w.Lapsed, w.Reason

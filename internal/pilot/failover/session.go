@@ -48,6 +48,7 @@ type Session struct {
 	generation     uint32
 	standby        uint16
 	standbyMissing bool
+	sameMachine    bool // the standby runs on the primary's
 	pledge         join.Pledge
 	firstStandby   join.Run // see opening.go
 
