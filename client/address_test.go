@@ -206,3 +206,19 @@ func TestEveryAddressOfAHostIsTried(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAnotherNameServerIsAskedIfTheFirstLies(t *testing.T) {
+	t.Parallel()
+	var servers []netip.AddrPort
+	for _, says := range []string{"127.0.0.2", "127.0.0.1"} {
+		names := testkit.Must(net.ListenPacket("udp", "127.0.0.1:0"))
+		defer names.Close()
+		go testkit.ServeDNS(names, func(dnsmessage.Question) netip.Addr { return netip.MustParseAddr(says) })
+		servers = append(servers, names.LocalAddr().(*net.UDPAddr).AddrPort())
+	}
+	address := strings.Replace(serveAddress(t, sayExpired), "127.0.0.1", "pages.example", 1)
+	config := Config{Invite: address, Resolvers: func() []netip.AddrPort { return servers }}
+	if _, err := FetchInvite(t.Context(), config); !errors.As(err, new(fleet.LapseError)) {
+		t.Error(err)
+	}
+}

@@ -63,18 +63,14 @@ func (l *link) query(ctx context.Context, uplinks *uplink.Finder, q *dnsadvice.Q
 	}
 }
 
-// dialProvider passes over systemd's local forwarder, which would open flows that the client cannot count.
 func dialProvider(ctx context.Context, uplinks *uplink.Finder) (net.Conn, error) {
-	servers := dnsstub.System().Servers
+	servers, _ := uplinks.NameServers()
 	if len(servers) == 0 {
 		return nil, errors.New("this device has no name server")
 	}
 	server := servers[0]
 	if uplinks.DialResolver != nil {
 		return uplinks.DialResolver(ctx, "udp", server.String())
-	}
-	if server.Addr() == netip.AddrFrom4([4]byte{127, 0, 0, 53}) {
-		server = append(dnsstub.ReadFile(dnsstub.ResolvedUplinks).Servers, server)[0]
 	}
 	dialer := net.Dialer{Control: uplinks.Control}
 	if local := uplinks.LocalAddr; local.IsValid() && !server.Addr().IsLoopback() {

@@ -69,6 +69,8 @@ type Config struct {
 	// an IPv6-only network's NAT64 prefix, in place of a dial to the system's name server.
 	// A VPN needs it if that server's own queries would enter the tunnel.
 	DialResolver func(ctx context.Context, network, address string) (net.Conn, error)
+	// Resolvers, if set, returns the name servers for those look-ups, where the system's files do not name them, as on a phone.
+	Resolvers func() []netip.AddrPort
 	// LocalAddr, if valid, is the source address of every connection.
 	LocalAddr netip.Addr
 	// SaveData leaves a trickle, such as a chat, to one carrier with no repair, and
@@ -155,7 +157,7 @@ func NewContext(ctx context.Context, config Config) (*Client, error) {
 		pool:    budget.NewPool(config.MemoryLimit),
 		events:  eventQueue{deliver: config.OnEvent},
 		done:    make(chan struct{}),
-		uplinks: uplink.Finder{VPNs: config.VPNs, Control: config.Control, LocalAddr: config.LocalAddr, DialResolver: config.DialResolver, Several: config.Uplinks != UplinksPreferred},
+		uplinks: config.finder(),
 		clock:   uptime.NewClock(),
 		invites: map[string]bool{invite.String(): true},
 		conns:   make(map[*Conn]struct{}),

@@ -13,7 +13,6 @@ import (
 	"larchway.example/larchway/internal/base/statefile"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/dial"
-	"larchway.example/larchway/internal/dial/uplink"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/sys/uptime"
 )
@@ -32,7 +31,7 @@ func FetchInvite(ctx context.Context, config Config) (link string, err error) {
 		return "", err
 	}
 	defer gate.close()
-	fetch := addressFetch{uplink.Finder{Control: config.Control, LocalAddr: config.LocalAddr, DialResolver: config.DialResolver}, gate.turn}
+	fetch := addressFetch{config.finder(), gate.turn}
 	if link, err = fetch.link(ctx, pasted.Address); err != nil {
 		return "", err
 	}

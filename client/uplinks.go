@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"larchway.example/larchway/internal/dial/uplink"
 )
 
 // Uplinks says how a Client uses a machine that is on several networks at once, such as
@@ -41,4 +43,11 @@ func (u *Uplinks) UnmarshalText(text []byte) error {
 	}
 	*u = Uplinks(i)
 	return nil
+}
+
+func (config *Config) finder() uplink.Finder {
+	return uplink.Finder{
+		VPNs: config.VPNs, Control: config.Control, LocalAddr: config.LocalAddr,
+		DialResolver: config.DialResolver, Resolvers: config.Resolvers, Several: config.Uplinks != UplinksPreferred,
+	}
 }

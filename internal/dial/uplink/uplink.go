@@ -27,6 +27,8 @@ type Finder struct {
 	LocalAddr netip.Addr // if valid, the only source
 	// DialResolver, if set, takes the place of a dial to the system's name server.
 	DialResolver func(ctx context.Context, network, address string) (net.Conn, error)
+	// Resolvers, if set, takes the place of the system's list of them.
+	Resolvers func() []netip.AddrPort
 	// Prefix is the network's NAT64 prefix, if that has been looked up.
 	Prefix netip.Prefix
 	// NoPrefix is when the name server last said that there is none.

@@ -83,6 +83,7 @@ func (c *Core) OpenDevice(ctx context.Context, sys system.System, config *client
 	c.setDirect(front.Both(front.SpareDescriptors, sys.Protect), c.permit)
 	c.names.Settings = func() dnsstub.Settings { return settingsOf(sys) }
 	config.Control, config.DialResolver = front.Both(config.Control, sys.Protect), c.names.DialServer
+	config.Resolvers = c.names.Servers
 
 	key, path, err := sys.Secret(ctx)
 	if err == nil && key != nil {

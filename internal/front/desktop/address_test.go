@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"larchway.example/larchway/client"
 	"larchway.example/larchway/internal/base/testkit"
@@ -40,5 +41,26 @@ func TestAnAddressThatLeadsNowhereLeavesTheAppAsItWas(t *testing.T) {
 	err := app.Change(t.Context(), status.AppChange{Link: new(server.URL + "/" + fleet.TicketOf([32]byte{1}, fleet.Account{}).String())})
 	if v := app.View(); !errors.Is(err, client.ErrAddressUnknown) || v.HasLink || v.On {
 		t.Errorf("%v, and the app is %+v", err, v)
+	}
+}
+
+func TestNeitherAQuitNorADisconnectWaitsForAFetch(t *testing.T) {
+	for _, change := range []status.AppChange{{Quit: true}, {On: new(false)}} {
+		asked, changed := make(chan bool, 1), make(chan error, 2)
+		server := httptest.NewTLSServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			asked <- true
+			<-r.Context().Done()
+		}))
+		defer server.Close()
+		app, _ := start(t, t.TempDir(), newSystem())
+		go func() {
+			changed <- app.Change(t.Context(), status.AppChange{Link: new(server.URL + "/" + fleet.TicketOf([32]byte{1}, fleet.Account{}).String())})
+		}()
+		testkit.Receive(t, asked)
+		began := time.Now()
+		testkit.Check(t, app.Change(t.Context(), change))
+		if err := <-changed; err == nil || time.Since(began) > 15*time.Second { // the fetch itself waits for 30 s
+			t.Errorf("after %+v the fetch took %v, and said %v", change, time.Since(began), err)
+		}
 	}
 }

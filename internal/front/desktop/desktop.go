@@ -74,6 +74,7 @@ type App struct {
 	quit     context.CancelFunc
 	stop     context.CancelFunc // ends serving
 	serving  sync.WaitGroup
+	giveUp   atomic.Pointer[context.CancelFunc] // ends the fetch of the latest change, if it has one
 
 	mu       sync.Mutex // held through each change
 	settings settings
@@ -172,13 +173,22 @@ func (a *App) Change(ctx context.Context, c status.AppChange) error {
 		a.quit()
 		return nil
 	}
+	if c == (status.AppChange{}) && a.quitting.Err() == nil { // another copy asks whether this one lives
+		return nil
+	}
+	// The fetch of a short address can hold the lock for a minute. It yields to a quit, and to what the user asks of the tunnel next.
+	ctx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	defer context.AfterFunc(a.quitting, giveUp)()
+	if c.Link != nil || c.On != nil || c.SystemProxy != nil {
+		if earlier := a.giveUp.Swap(&giveUp); earlier != nil {
+			(*earlier)()
+		}
+	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.quitting.Err() != nil {
 		return errors.New("the app is quitting")
-	}
-	if c == (status.AppChange{}) { // another copy asks whether this one lives
-		return nil
 	}
 	if c.Link != nil {
 		if err := a.tunnel.setLink(ctx, *c.Link); err != nil {

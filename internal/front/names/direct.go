@@ -185,6 +185,8 @@ type search struct {
 	timeout time.Duration // of one server
 	// passedOn says that a forwarder in a guest need not be asked whether it knows the name itself.
 	passedOn bool
+	// pastOwn says that the server is one which the machine's own forwarder has named.
+	pastOwn bool
 	// ask is what to do at the server that the name comes to.
 	ask func(ctx context.Context, server netip.AddrPort) result
 }

@@ -33,7 +33,19 @@ const (
 	longestProbed = 200
 )
 
-// DialServer is for the client's own look-up, that of a NAT64 prefix. It dials the server behind any
+// Servers returns those that the client's own look-ups are to ask, each through DialServer. It needs Bypass.
+func (r *Resolver) Servers() (servers []netip.AddrPort) {
+	for _, server := range r.settings().Servers {
+		behind := []netip.AddrPort{server}
+		if r.Bypass.IsOwn(server.Addr()) && len(r.Bypass.Upstreams("")) > 0 {
+			behind = r.Bypass.Upstreams("")
+		}
+		servers = append(servers, behind...)
+	}
+	return servers
+}
+
+// DialServer is for the client's own look-ups, such as that of a NAT64 prefix. It dials the server behind any
 // forwarders at the given address, and sends nothing else outside the machine. It needs Bypass.
 func (r *Resolver) DialServer(ctx context.Context, network, address string) (net.Conn, error) {
 	server, err := netip.ParseAddrPort(address)
@@ -41,6 +53,7 @@ func (r *Resolver) DialServer(ctx context.Context, network, address string) (net
 		return nil, err
 	}
 	s := search{Resolver: r, name: "example.com", timeout: r.settings().Timeout, passedOn: true}
+	s.pastOwn = slices.Contains(r.Bypass.Upstreams(""), server)
 	s.ask = func(_ context.Context, server netip.AddrPort) result { return result{server: server} }
 	found := s.through(ctx, server, maxForwarders)
 	if found.err != nil {
@@ -55,7 +68,8 @@ func (s search) through(ctx context.Context, server netip.AddrPort, forwarders i
 	case forwarders == 0 || s.Bypass == nil:
 		return s.ask(ctx, server)
 	case s.Bypass.IsOwn(server.Addr()):
-		if upstreams := slices.Clone(s.Bypass.Upstreams(s.name)); len(upstreams) > 0 {
+		if upstreams := slices.Clone(s.Bypass.Upstreams(s.name)); len(upstreams) > 0 && !s.pastOwn {
+			s.pastOwn = true
 			slices.SortStableFunc(upstreams, func(a, b netip.AddrPort) int { return s.failureOf(a).at.Compare(s.failureOf(b).at) })
 			return s.inTurn(ctx, upstreams, forwarders-1)
 		}

@@ -4,8 +4,7 @@ package phone
 
 import (
 	"context"
-	"errors"
-	"net"
+	"net/netip"
 
 	"larchway.example/larchway/client"
 	"larchway.example/larchway/client/texts"
@@ -29,7 +28,7 @@ func (f *fetching) ended() <-chan struct{} {
 
 func (p *phone) startFetch(ctx context.Context, address string) {
 	fetch := func(ctx context.Context) (string, error) {
-		return client.FetchInvite(ctx, client.Config{Invite: address, StateDir: p.StateDir, DialResolver: p.system.dialResolver})
+		return client.FetchInvite(ctx, client.Config{Invite: address, StateDir: p.StateDir, Resolvers: p.system.resolvers})
 	}
 	if running := p.keeper; running != nil {
 		fetch = func(ctx context.Context) (string, error) { return running.Client.FetchInvite(ctx, address) }
@@ -64,11 +63,5 @@ func (p *phone) finishFetch() {
 	p.useLink(f.link)
 }
 
-// dialResolver calls the network's name server, which no file names on a phone.
-func (a *android) dialResolver(ctx context.Context, network, _ string) (net.Conn, error) {
-	servers := a.Resolver().Servers
-	if len(servers) == 0 {
-		return nil, errors.New("the phone has no network")
-	}
-	return new(net.Dialer).DialContext(ctx, network, servers[0].String())
-}
+// resolvers returns the network's name servers, which no file names on a phone.
+func (a *android) resolvers() []netip.AddrPort { return a.Resolver().Servers }

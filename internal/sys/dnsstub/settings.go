@@ -26,10 +26,13 @@ type Settings struct {
 // UsualTimeout is Settings.Timeout where the system sets none.
 const UsualTimeout = 5 * time.Second
 
-// usual returns what resolv.conf(5) means by saying nothing.
 // ResolvedUplinks is the file that lists the resolvers which systemd-resolved knows, while it runs.
 const ResolvedUplinks = "/run/systemd/resolve/resolv.conf"
 
+// ResolvedStub is the address at which programs ask systemd-resolved.
+var ResolvedStub = netip.AddrFrom4([4]byte{127, 0, 0, 53})
+
+// usual returns what resolv.conf(5) means by saying nothing.
 func usual() Settings { return Settings{Dots: 1, Timeout: UsualTimeout} }
 
 // AddSearch puts domains at the end of the search list, unless they are on it.

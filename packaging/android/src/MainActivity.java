@@ -24,6 +24,8 @@ public final class MainActivity extends Activity implements Core.Listener, View.
     private Core core;
     private EditText link;
     private DomesticViewer viewer;
+    /** The core needs the network's resolvers to fetch a short address, before the tunnel's service has started. */
+    private NetworkWatcher watcher;
 
     @Override
     protected void onCreate(Bundle saved) {
@@ -64,11 +66,14 @@ public final class MainActivity extends Activity implements Core.Listener, View.
         super.onStart();
         core.addListener(this);
         core.tell(Collections.singletonMap("visible", true));
+        watcher = new NetworkWatcher(this);
+        watcher.start();
         onCoreChanged();
     }
 
     @Override
     protected void onStop() {
+        watcher.stop();
         core.tell(Collections.singletonMap("visible", false));
         core.removeListener(this);
         super.onStop();
