@@ -16,6 +16,7 @@ import (
 
 const (
 	dnsPort, dnsOverTLSPort          = 53, 853
+	llmnrPort                        = 5355
 	dhcpServerPort, dhcpClientPort   = 67, 68
 	dhcp6ServerPort, dhcp6ClientPort = 547, 546
 )
@@ -103,7 +104,19 @@ func (l layout) chains() []chain {
 	for _, name := range l.bridges { // br_netfilter shows this hook what a bridge only switches
 		links.rules = append(links.rules, accept("within "+name, comesBy(name), leavesBy(name)))
 	}
-	return slices.Concat([]chain{links, l.guestsChain()}, fixedChains(), l.strayChains(), l.reroutedChains(), countingChains(l))
+	return slices.Concat([]chain{links, l.guestsChain(), l.shortNamesChain()}, fixedChains(), l.strayChains(), l.reroutedChains(), countingChains(l))
+}
+
+// shortNamesChain keeps systemd-resolved from asking a provider's link by LLMNR for each name of one word, such as a browser makes of a search.
+func (l layout) shortNamesChain() chain {
+	rules := []rule{accept("other ports", avoidsPort(llmnrPort))}
+	for _, name := range l.downlinks {
+		rules = append(rules, accept("by "+name, leavesBy(name)))
+	}
+	for _, group := range prefixes("224.0.0.252/32", "ff02::1:3/128") {
+		rules = append(rules, drop(fmt.Sprint("to ", group), goesTo(group)))
+	}
+	return filter("short_names", nftables.ChainHookOutput, nftables.ChainPolicyAccept, rules)
 }
 
 // raiseFirewall makes the firewall as it should be.

@@ -64,6 +64,7 @@ func (g *Guard) start(fd int) error {
 		return err
 	}
 	wasRouted := l.routes.keepsIn()
+	l.rivals = g.resolved.currentRivals()
 	if err := g.block(l); err != nil {
 		return err
 	}
@@ -171,7 +172,7 @@ func (g *Guard) hold(l layout) error {
 	if err != nil {
 		return err
 	}
-	g.held, err = holdTable(l, inputChain(relay.port), relay.chain(), noNATChain(), hopLimitChain())
+	g.held, err = holdTable(l, relay.port, inputChain(relay.port), relay.chain(), noNATChain(), hopLimitChain())
 	if err != nil {
 		return errors.Join(err, relay.close())
 	}
@@ -212,6 +213,7 @@ func (g *Guard) watch(ctx context.Context) {
 		announced := g.announced.Load()
 		l, err := survey(g.lans, g.routes.get)
 		if err == nil {
+			l.rivals = g.resolved.currentRivals()
 			err = errors.Join(g.block(l), g.steer(l))
 			g.planned.Store(announced)
 			g.advise(l)

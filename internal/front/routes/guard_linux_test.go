@@ -105,7 +105,7 @@ func TestTheHeldTableOutlivesRepliesThatWereLost(t *testing.T) {
 	if !isolate(t) {
 		return
 	}
-	h := testkit.Must(holdTable(testkit.Must(interfaces())))
+	h := testkit.Must(holdTable(testkit.Must(interfaces()), 0))
 	defer h.close()
 	testkit.Check(t, h.socket.SetReadBuffer(16<<10))
 	addBridges(t, 1)

@@ -21,18 +21,19 @@ import (
 // running client. No other program can change it, and "flush ruleset" passes over it,
 // so nothing gets out while the first is being put back. It goes with the socket.
 type heldTable struct {
-	conn   *nftables.Conn
-	socket *netlink.Conn     // under it
-	extra  []chain           // what only a running client needs
-	made   []*nftables.Table // those of other families than held's
+	conn      *nftables.Conn
+	socket    *netlink.Conn     // under it
+	extra     []chain           // what only a running client needs
+	made      []*nftables.Table // those of other families than held's
+	relayPort uint16            // the lookUpRelay's
 	// knowsSockets says that the kernel can match a packet by its socket.
 	knowsSockets bool
 }
 
 var held = &nftables.Table{Family: nftables.TableFamilyINet, Name: "larchway_held"}
 
-func holdTable(l layout, extra ...chain) (*heldTable, error) {
-	h := &heldTable{extra: extra}
+func holdTable(l layout, relayPort uint16, extra ...chain) (*heldTable, error) {
+	h := &heldTable{extra: extra, relayPort: relayPort}
 	keep := func(socket *netlink.Conn) error { h.socket = socket; return nft.MakeOwned(socket, held) }
 	var err error
 	h.conn, err = nftables.New(nftables.AsLasting(), nftables.WithSockOptions(nft.Widen, keep))
@@ -51,7 +52,7 @@ func holdTable(l layout, extra ...chain) (*heldTable, error) {
 func (h *heldTable) mend(l layout) error {
 	_ = h.socket.SetDeadline(time.Now().Add(checkEvery)) // if it is closed, what follows says so
 	err := errors.Join(
-		h.refill(held, slices.Concat(l.chains(), unlistedChains(), l.nearChains(), l.outsideChains(h.knowsSockets), markingChains(h.knowsSockets), h.extra)),
+		h.refill(held, slices.Concat(l.chains(), unlistedChains(), l.nearChains(), l.outsideChains(h.knowsSockets), markingChains(h.knowsSockets), l.rivals.chains(h.relayPort), h.extra)),
 		l.withBridgeChains(func(want []chain) error { return h.mendOther(bridgeHeld, want) }))
 	_ = h.mendOther(stackedHeld, l.stackedChains()) // as in raiseStacked
 	return err

@@ -16,6 +16,9 @@ var (
 	resolvedUplinks = dnsstub.ResolvedUplinks
 )
 
+// deviceResolver is the address at which systemd-resolved is told to ask the device. Any private one would do.
+var deviceResolver = netip.MustParseAddrPort("10.76.87.53:53")
+
 // scopesLife is short, since a change of network changes them.
 const scopesLife = 3 * time.Second
 
@@ -32,6 +35,9 @@ type Host struct {
 // Settings returns the system's, with the search domains that only systemd-resolved knows.
 func (*Host) Settings() dnsstub.Settings {
 	s := dnsstub.System()
+	if slices.Contains(s.Servers, deviceResolver) { // the file is systemd-resolved's list, so its scopes say whom to ask
+		s.Servers = []netip.AddrPort{netip.AddrPortFrom(dnsstub.ResolvedStub, dnsstub.Port)}
+	}
 	s.AddSearch(dnsstub.ReadFile(resolvedUplinks).Search...)
 	return s
 }

@@ -27,6 +27,7 @@ type layout struct {
 	near     []netip.Prefix
 	defaults []defaultWay
 	policies []rule
+	rivals   rivals // which only a running client knows
 
 	// advice tells the owner of links that may be named wrongly, and of programs that the kill switch misleads. Nothing else depends on it.
 	advice []string

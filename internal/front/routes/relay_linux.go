@@ -57,14 +57,19 @@ func (r *lookUpRelay) chain() chain {
 	for _, version := range ipVersions {
 		for _, protocol := range []byte{unix.IPPROTO_UDP, unix.IPPROTO_TCP} {
 			rules = append(rules, rule{"look-ups that are tied to a link", slices.Concat(
-				meta(expr.MetaKeyNFPROTO, version.id), isProtocol(protocol), goesToPort(dnsPort), []expr.Any{
-					version.source,
-					&expr.Immediate{Register: 2, Data: binary.BigEndian.AppendUint16(nil, r.port)},
-					&expr.NAT{Type: expr.NATTypeDestNAT, Family: uint32(version.id), RegAddrMin: 1, RegProtoMin: 2, Specified: true},
-				})})
+				meta(expr.MetaKeyNFPROTO, version.id), isProtocol(protocol), goesToPort(dnsPort), turnBack(version.id, version.source, r.port))})
 		}
 	}
 	return chain{nftables.Chain{Name: "lookups", Type: nftables.ChainTypeNAT, Hooknum: nftables.ChainHookOutput, Priority: nftables.ChainPriorityNATDest}, rules}
+}
+
+// turnBack sends a flow to a port of the address that it comes from. The first two are as in ipVersions.
+func turnBack(version byte, source expr.Any, port uint16) []expr.Any {
+	return []expr.Any{
+		source,
+		&expr.Immediate{Register: 2, Data: binary.BigEndian.AppendUint16(nil, port)},
+		&expr.NAT{Type: expr.NATTypeDestNAT, Family: uint32(version), RegAddrMin: 1, RegProtoMin: 2, Specified: true},
+	}
 }
 
 // Meant returns the resolver that a query was meant for, given the one that the device

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -19,9 +18,6 @@ import (
 // where the firewall drops it. So it is told to send all queries to a
 // resolver on the device. It forgets this by itself when the device goes.
 
-// deviceResolver is that resolver's address. Any private one would do.
-var deviceResolver = netip.MustParseAddrPort("10.76.87.53:53")
-
 // inOtherNamespace reports whether we are away from the host's network. Our
 // device's number would then name some other device to its systemd-resolved.
 func inOtherNamespace() bool {
@@ -31,7 +27,12 @@ func inOtherNamespace() bool {
 }
 
 // resolvedSteering is what systemd-resolved was last told. The zero value is nothing.
-type resolvedSteering struct{ told []string }
+type resolvedSteering struct {
+	told []string
+
+	rivals          rivals
+	fileAt, askedAt time.Time // of resolvedUplinks when those were read, and of that
+}
 
 // steer tells it again if a search domain has come.
 func (r *resolvedSteering) steer() error {
@@ -73,5 +74,5 @@ func resolvedIsUsed() bool {
 	if err == nil {
 		c.Close()
 	}
-	return err == nil || isNameServer(netip.AddrFrom4([4]byte{127, 0, 0, 53}))
+	return err == nil || isNameServer(dnsstub.ResolvedStub)
 }

@@ -17,17 +17,16 @@ func ReadScopes() Scopes {
 	if !resolvedIsUsed() {
 		return nil
 	}
-	scopes, servers, domains := Scopes{}, byLink("dns"), byLink("domain")
-	for _, link := range slices.Sorted(maps.Keys(domains)) {
-		for _, domain := range domains[link] {
-			if link != Device {
-				scopes.add(strings.ToLower(strings.Trim(domain, "~.")), link, servers[link])
-			}
-		}
-	}
+	servers, domains := byLink("dns"), byLink("domain")
+	scopes := claimedScopes(servers, domains)
 	if len(scopes[""]) == 0 { // nobody has claimed all names with "~."
 		for _, server := range dnsstub.ReadFile(resolvedUplinks).Servers {
 			scopes.add("", "", []string{server.String()})
+		}
+		for _, link := range slices.Sorted(maps.Keys(servers)) { // that file lacks those on other ports
+			if !slices.ContainsFunc(domains[link], func(domain string) bool { return strings.HasPrefix(domain, "~") }) {
+				scopes.add("", link, slices.DeleteFunc(servers[link], func(word string) bool { return !hasPort.MatchString(word) }))
+			}
 		}
 	}
 	status, _ := resolvectl("status")
@@ -42,7 +41,23 @@ func ReadScopes() Scopes {
 	return scopes
 }
 
-var currentLine = regexp.MustCompile(`Current DNS Server: (\S+)`)
+// claimedScopes returns the resolvers by the domains that their links name.
+func claimedScopes(servers, domains map[string][]string) Scopes {
+	scopes := Scopes{}
+	for _, link := range slices.Sorted(maps.Keys(domains)) {
+		for _, domain := range domains[link] {
+			if link != Device {
+				scopes.add(strings.ToLower(strings.Trim(domain, "~.")), link, servers[link])
+			}
+		}
+	}
+	return scopes
+}
+
+var (
+	currentLine = regexp.MustCompile(`Current DNS Server: (\S+)`)
+	hasPort     = regexp.MustCompile(`^([0-9.]+|\[.*\]):[0-9]+`)
+)
 
 // add takes servers as resolvectl writes them, such as 192.0.2.1:5353#name.
 func (s Scopes) add(domain, link string, servers []string) {
@@ -55,7 +70,7 @@ func (s Scopes) add(domain, link string, servers []string) {
 		if ip := server.Addr(); link != "" && ip.IsLinkLocalUnicast() {
 			server = netip.AddrPortFrom(ip.WithZone(link), server.Port())
 		}
-		if err == nil && server != deviceResolver && !IsOwn(server.Addr()) && !slices.Contains(s[domain], server) {
+		if err == nil && server != deviceResolver && server.Addr() != dnsstub.ResolvedStub && !slices.Contains(s[domain], server) {
 			s[domain] = append(s[domain], server)
 		}
 	}
