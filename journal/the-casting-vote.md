@@ -21,6 +21,7 @@ A tester showed all three on real processes; see [the bug](bugs/half-passed-for-
   The new holder has read an exit of every half, so it has all that the last one confirmed.
 
 An instance takes the vote when it has caught up, which needs more than half anyway, and again with any change that finds it elsewhere.
+The first version asked for the claim on more than half of the disks. A service that started while one of two exits had a full disk then sold nothing. An exit that obeys the claim now counts, since it catches up after a restart as one with an old disk does.
 
 Our first thought was that more than half may always sell, with the vote only for ties. That is wrong. The batch may then be stored at one half alone and get 503, the holder sells the name at the other half, and the repeat finds its own account and gets 200.
 For the same reason a repeat of a sale needs the vote too.

@@ -26,6 +26,9 @@ const (
 // ErrNoAnswer ends a call that was neither answered nor refused in time.
 var ErrNoAnswer = errors.New("no answer")
 
+// ErrRefused marks the error of a call that the exit has answered.
+var ErrRefused = errors.New("the exit refused")
+
 var errUnknownCall = errors.New("the exit does not know the call, and may be of an earlier release")
 
 // Dialer returns a dialer that sends from source, unless source is not an
@@ -86,7 +89,7 @@ func call[Out any](ctx context.Context, c *Client, timeout time.Duration, path s
 	if response.StatusCode == http.StatusNotFound {
 		return out, errUnknownCall
 	} else if response.StatusCode != http.StatusOK {
-		return out, fmt.Errorf("the exit refused: %.200q", bytes.TrimSpace(body))
+		return out, fmt.Errorf("%w: %.200q", ErrRefused, bytes.TrimSpace(body))
 	}
 	return out, decode(body, &out)
 }

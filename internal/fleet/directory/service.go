@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/entry"
 	"larchway.example/larchway/internal/fleet/usage"
 )
 
@@ -34,6 +35,16 @@ func (c *Client) Store(ctx context.Context, in Store) (Sums, error) {
 		}
 	}
 	return call[Sums](ctx, c, callTimeout, pathStore, in)
+}
+
+// Obeys reports whether the exit has taken in some entries, though its disk may lack them.
+func (c *Client) Obeys(ctx context.Context, entries [][]byte) bool {
+	var ids []entry.ID
+	for _, signed := range entries {
+		ids = append(ids, entry.IDOf(signed))
+	}
+	wanted, err := call[list](ctx, c, callTimeout, pathOffer, list{joinIDs(ids)})
+	return err == nil && len(wanted.at(0)) == 0
 }
 
 func (s *Server) store(_ member, in *Store) (Sums, error) {

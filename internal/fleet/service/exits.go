@@ -107,6 +107,12 @@ func (e *exit) check(ctx context.Context) error {
 	return err
 }
 
+// answers reports whether the exit has answered its last call. One that cannot store still grants leases.
+func (e *exit) answers() bool {
+	fault := e.fault.Load()
+	return fault == nil || errors.Is(*fault, directory.ErrRefused)
+}
+
 func faults(exits []*exit) (n int, last error) {
 	for _, e := range exits {
 		if fault := e.fault.Load(); fault != nil {

@@ -45,7 +45,7 @@ type hearing struct {
 }
 
 // hearOthers returns once the database has all that half of the exits have confirmed to other writers, and they have granted the request.
-// It waits for more than half, unless the rest have been failing.
+// It waits for more than half, unless the rest have been silent.
 func hearOthers(ctx context.Context, st state, p poll) (h hearing, _ error) {
 	exits := st.exits
 	p.life, p.answers = st.life, make(chan answer, len(exits))
@@ -60,8 +60,7 @@ func hearOthers(ctx context.Context, st state, p poll) (h hearing, _ error) {
 	limit, awaited := time.After(storeLimit), slices.Clone(exits)
 	for refused, failed := 0, 0; ; {
 		h.reach = reach{len(h.granted), len(exits)}
-		failing, _ := faults(awaited)
-		switch settled := failing == len(awaited); {
+		switch settled := !slices.ContainsFunc(awaited, (*exit).answers); {
 		case h.reach.most(), h.reach.half() && refused == 0 && settled:
 			return h, nil
 		case refused > 0 && (settled || !h.reach.plus(len(awaited)).most()):

@@ -49,7 +49,7 @@ type Service struct {
 	instance  string        // random
 	far       farMark       // only commitAll uses it
 	vote      vote          // likewise
-	voteTried atomic.Value  // the life of the database for which seekVote has done its work
+	voteTried atomic.Value  // the life of the database for which seekVote has made a first try
 	fetched   entry.ID      // the last head that updateLevel has pulled
 	pulls     atomic.Uint64 // counts those that another writer has caused
 	unwritten atomic.Bool   // the database has refused a change, and taken none since

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"larchway.example/larchway/internal/base/ctxtime"
 	"larchway.example/larchway/internal/fleet/directory"
 	"larchway.example/larchway/internal/fleet/entry"
 	"larchway.example/larchway/internal/fleet/logdb"
@@ -66,7 +67,8 @@ func (s *Service) takeVote(ctx context.Context, l *lease) error {
 	return err
 }
 
-// storeAtMost gives an order to all exits, and reports whether more than half have stored it in time.
+// storeAtMost gives an order to all exits, and reports whether more than half have it in time.
+// One with a full disk counts, since like any that has lost something it catches up after a restart.
 func storeAtMost(ctx context.Context, exits []*exit, order directory.Store) bool {
 	ctx, cancel := context.WithTimeout(ctx, directory.LeaseLife)
 	defer cancel()
@@ -76,7 +78,7 @@ func storeAtMost(ctx context.Context, exits []*exit, order directory.Store) bool
 		case <-ctx.Done():
 			return false
 		case r := <-d.receipts:
-			if r.err == nil {
+			if r.err == nil || errors.Is(r.err, directory.ErrRefused) && r.from.Obeys(ctx, order.Entries) {
 				stored.have++
 			}
 		}
@@ -87,11 +89,22 @@ func storeAtMost(ctx context.Context, exits []*exit, order directory.Store) bool
 // seekVote takes it whenever the database has caught up, since more than half of the exits answer then. So a network
 // with one database goes on giving out names, whichever half it loses later.
 func (s *Service) seekVote(ctx context.Context) {
+	var wonIn string // the life of the database that has had the vote
 	for ctx.Err() == nil {
 		st, changed := s.current()
-		if s.seeksVote(st) {
-			_, _ = s.Do(Changing(ctx), func(*Work) error { return nil }) // the next change tries again
+		mayRetry := wonIn != st.life && st.hasUseForVote() && answering(st.exits).most()
+		if s.seeksVote(st) || mayRetry {
+			won := false
+			_, err := s.Do(Changing(ctx), func(w *Work) error {
+				won = w.Alone
+				return nil
+			})
 			s.voteTried.Store(st.life)
+			if err == nil && won {
+				wonIn = st.life
+			} else {
+				ctxtime.Sleep(ctx, checkEvery)
+			}
 		}
 		select {
 		case <-changed:
@@ -101,6 +114,19 @@ func (s *Service) seekVote(ctx context.Context) {
 }
 
 func (s *Service) seeksVote(st state) bool {
-	hasUse := len(st.admins) > 0 && (reach{of: len(st.exits)}).canTie()
-	return st.fault == nil && hasUse && s.voteTried.Load() != st.life
+	return st.hasUseForVote() && s.voteTried.Load() != st.life
+}
+
+func (st state) hasUseForVote() bool {
+	return st.fault == nil && len(st.admins) > 0 && (reach{of: len(st.exits)}).canTie()
+}
+
+func answering(exits []*exit) reach {
+	r := reach{of: len(exits)}
+	for _, e := range exits {
+		if e.answers() {
+			r.have++
+		}
+	}
+	return r
 }

@@ -49,3 +49,16 @@ func TestAServiceWhoseExitsCanStoreNothingIsNotHealthy(t *testing.T) {
 	limitFiles(unix.RLIM_INFINITY)
 	r.await("the service to recover with no request", func() bool { return r.once("GET", "/health", "") == http.StatusOK })
 }
+
+func TestAServiceThatStartsBesideAnExitWithAFullDiskSells(t *testing.T) {
+	testkit.Slow(t)
+	r := newRig(t)
+	r.bed.Exits[2].Kill()
+	r.operate("node retire --name", r.bed.Exits[2].Name)
+	key := r.newKey("shop", "90d")
+	testkit.Check(t, unix.Prlimit(r.bed.Exits[0].Process.PID, unix.RLIMIT_FSIZE, &unix.Rlimit{Max: unix.RLIM_INFINITY}, nil))
+	defer r.bed.Exits[0].Kill()
+	r.serve(key)
+	r.ok("GET /health", nil)
+	r.await("a sale", func() bool { return r.once("POST", "/api/user", `{"username":"bo"}`) == http.StatusOK })
+}
