@@ -339,3 +339,18 @@ func TestAnApplicationThatWasRefusedWaitsAgainForTheSeatThatRefusedIt(t *testing
 		t.Error("it waits on for a device that is silent")
 	}
 }
+
+func TestAKeepersWordThatASeatHasMovedOutranksTheOldWordOfItsLastExit(t *testing.T) {
+	var m Meter
+	was, is := Seat{ID: 2, Since: 1000, Exit: 1}, Seat{ID: 2, Since: 1000, Exit: 5}
+	hear := func(s Seat, d distance) Seat {
+		m.hearSeats(Seats{ada.ID: {s}}, d)
+		return m.others(Seat{ID: 4})[0]
+	}
+	hear(was, fromItsExit)
+	m.tick()
+	m.tick()
+	equal(t, "its exit after a failover", hear(is, fromAKeeper).Exit, is.Exit)
+	hear(is, fromItsExit)
+	equal(t, "its exit after a keeper's late answer", hear(was, fromAKeeper).Exit, is.Exit)
+}

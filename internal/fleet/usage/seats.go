@@ -153,12 +153,18 @@ func (m *Meter) othersLocked(id fleet.AccountID, s Seat) (others []Seat) {
 	return others
 }
 
+// yieldsTo reports whether a new word of the seat counts. One from farther away does only if the nearer must be out of date.
+func (old knownSeat) yieldsTo(s Seat, d distance, ticks int) bool {
+	askedElsewhere := old.refused && s.Since > old.Since // the sessions here must answer that application too
+	moved := old.distance == fromItsExit && s.Exit != old.Exit && ticks-old.tick > 1
+	return old.distance >= d || askedElsewhere || moved
+}
+
 func (m *Meter) noteSeatsLocked(id fleet.AccountID, d distance, seats ...Seat) (news bool) {
 	known := m.seats.get(id)
 	for _, s := range seats {
 		old, had := known[s.ID]
-		askedElsewhere := old.refused && s.Since > old.Since // the sessions here must answer that application too
-		if had && (old.distance >= d || askedElsewhere) || !had && (len(known) < maxSeats || d == ownSeat) {
+		if had && old.yieldsTo(s, d, m.ticks) || !had && (len(known) < maxSeats || d == ownSeat) {
 			put(&known, s.ID, knownSeat{Seat: s, distance: d, tick: m.ticks})
 			m.seats.set(id, known)
 			news = news || old.Seat != s
