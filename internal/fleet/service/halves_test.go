@@ -85,6 +85,7 @@ func caughtUpService(t *testing.T, key string) *Service {
 	mandate := testkit.Must(authority.OpenServiceKey(key))
 	mandate.Registrar.DB().Path = key + ".db"
 	testkit.Check(t, mandate.Registrar.DB().Init())
+	mandate.Registrar.DB().KeepOpen()
 	s := testkit.Must(New(mandate, quiet))
 	t.Cleanup(s.tasks.Wait)
 	for round := 0; s.state.fault != nil; round++ {
