@@ -340,7 +340,7 @@ func TestAnApplicationThatWasRefusedWaitsAgainForTheSeatThatRefusedIt(t *testing
 	}
 }
 
-func TestAKeepersWordThatASeatHasMovedOutranksTheOldWordOfItsLastExit(t *testing.T) {
+func TestAKeepersLaterWordOfASeatOutranksTheOldWordOfItsExit(t *testing.T) {
 	var m Meter
 	was, is := Seat{ID: 2, Since: 1000, Exit: 1}, Seat{ID: 2, Since: 1000, Exit: 5}
 	hear := func(s Seat, d distance) Seat {
@@ -353,4 +353,7 @@ func TestAKeepersWordThatASeatHasMovedOutranksTheOldWordOfItsLastExit(t *testing
 	equal(t, "its exit after a failover", hear(is, fromAKeeper).Exit, is.Exit)
 	hear(is, fromItsExit)
 	equal(t, "its exit after a keeper's late answer", hear(was, fromAKeeper).Exit, is.Exit)
+	answered := is
+	answered.Until = 9000 // which its exit has not told this one, since that was only a stand-in
+	equal(t, "the seat once its client has answered", hear(answered, fromAKeeper), answered)
 }

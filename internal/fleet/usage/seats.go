@@ -156,8 +156,8 @@ func (m *Meter) othersLocked(id fleet.AccountID, s Seat) (others []Seat) {
 // yieldsTo reports whether a new word of the seat counts. One from farther away does only if the nearer must be out of date.
 func (old knownSeat) yieldsTo(s Seat, d distance, ticks int) bool {
 	askedElsewhere := old.refused && s.Since > old.Since // the sessions here must answer that application too
-	moved := old.distance == fromItsExit && s.Exit != old.Exit && ticks-old.tick > 1
-	return old.distance >= d || askedElsewhere || moved
+	moved, answered := s.Exit != old.Exit && ticks-old.tick > 1, s.Exit == old.Exit && s.Until > old.Until
+	return old.distance >= d || askedElsewhere || old.distance == fromItsExit && (moved || answered)
 }
 
 func (m *Meter) noteSeatsLocked(id fleet.AccountID, d distance, seats ...Seat) (news bool) {
