@@ -120,10 +120,7 @@ func openMandate(cmd *cobra.Command, database string, log *slog.Logger) (m *auth
 	if info, statErr := os.Stat(path); statErr != nil {
 		return nil, statErr
 	} else if info.IsDir() {
-		err = inFolder(cmd, func(_ *cobra.Command, a *authority.Authority) (err error) {
-			m, err = a.Mandate()
-			return err
-		})
+		m, err = folderMandate(cmd, log)
 	} else {
 		database = cmp.Or(database, filepath.Join(filepath.Dir(path), "accounts.db"))
 		m, err = authority.OpenServiceKey(path)
@@ -148,6 +145,21 @@ func openMandate(cmd *cobra.Command, database string, log *slog.Logger) (m *auth
 	}
 	db.KeepOpen()
 	return m, nil
+}
+
+// folderMandate first checks the folder's log, which may be from a backup that was copied while it changed.
+func folderMandate(cmd *cobra.Command, log *slog.Logger) (m *authority.Mandate, _ error) {
+	mend := func() (string, error) { return authority.Mend(cmd.Flags().Arg(0)) }
+	if kept, err := unlessInterrupted(cmd.Context(), mend, func(string) {}); err != nil {
+		return nil, err
+	} else if kept != "" {
+		log.Warn("the folder's log was damaged, and will be filled again from the exits", "kept_as", kept)
+	}
+	err := inFolder(cmd, func(_ *cobra.Command, a *authority.Authority) (err error) {
+		m, err = a.Mandate()
+		return err
+	})
+	return m, err
 }
 
 // listenForAdmins refuses to let tokens and links cross a network in the clear.

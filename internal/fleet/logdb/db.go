@@ -173,6 +173,3 @@ func (db *DB) transact(readOnly bool, f func(*Tx) error) (err error) {
 	commit = err == nil
 	return err
 }
-
-// Writable fails while another program keeps a Pool from committing changes.
-func (db *DB) Writable() error { return db.Pool.Writable(db) }

@@ -1,9 +1,11 @@
 package logdb
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 
+	"larchway.example/larchway/internal/base/statefile"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/entry"
 )
@@ -29,27 +31,61 @@ func (tx *Tx) Gather(work func()) (signed [][]byte) {
 	tx.gathering = nil
 	holders, byTable := map[entry.Ref]bool{}, map[entry.Table][]entry.Row{}
 	for k, versions := range g.read {
-		if !versions.Merged().Covers(g.changes[k]) {
+		isChanged := !versions.Merged().Covers(g.changes[k])
+		if isChanged {
 			byTable[k.table] = append(byTable[k.table], entry.Row{Key: k.key, Cells: g.changes[k]})
-			continue
 		}
 		for _, v := range versions {
-			holders[v.Ref] = true
+			holders[v.Ref] = holders[v.Ref] || !isChanged
 		}
 	}
-	var body []byte
-	for ref := range holders {
-		if tx.one([]any{&body}, "SELECT body FROM bodies WHERE ref = $1", int64(ref)) {
-			signed = append(signed, body)
+	entries := tx.parsedBodies(slices.Collect(maps.Keys(holders)))
+	for k, versions := range g.read {
+		for _, v := range versions {
+			tx.checkRow(entries[v.Ref], entry.Row{Key: k.key, Cells: v.Cells})
+		}
+	}
+	if tx.err != nil {
+		return nil
+	}
+	for ref, isNeeded := range holders {
+		if isNeeded {
+			signed = append(signed, entries[ref].Signed)
 		}
 	}
 	for _, table := range slices.Sorted(maps.Keys(byTable)) {
 		tx.Write(table, byTable[table])
 	}
+	var body []byte
 	for range tx.each([]any{&body}, "SELECT body FROM bodies WHERE ref > $1", int64(before)) {
 		signed = append(signed, body)
 	}
 	return signed
+}
+
+func (tx *Tx) parsedBodies(refs []entry.Ref) map[entry.Ref]*entry.Entry {
+	args, entries := make([]any, len(refs)), map[entry.Ref]*entry.Entry{}
+	for i, ref := range refs {
+		args[i] = int64(ref)
+	}
+	var ref int64
+	var signed []byte
+	for list, some := range tx.strides(args, 1) {
+		for range tx.each([]any{&ref, &signed}, "SELECT ref, body FROM bodies WHERE ref IN ("+list+")", some...) {
+			if e, err := entry.Parse(signed); err == nil {
+				entries[entry.Ref(ref)] = e
+			}
+		}
+	}
+	return entries
+}
+
+// checkRow fails the transaction unless an entry has a row just as the index does. What a disk has garbled must be neither answered nor signed.
+func (tx *Tx) checkRow(e *entry.Entry, indexed entry.Row) {
+	isSame := func(r entry.Row) bool { return r.Key == indexed.Key && bytes.Equal(r.Cells, indexed.Cells) }
+	if e == nil || !slices.ContainsFunc(e.Rows, isSame) {
+		_ = tx.fail(statefile.ErrDamaged)
+	}
 }
 
 func (g *gathering) row(tx *Tx, k rowKey) entry.Cells {

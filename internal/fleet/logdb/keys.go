@@ -2,7 +2,6 @@ package logdb
 
 import (
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -48,9 +47,18 @@ func IndexSigners(tx *Tx) error {
 
 // orphanedKeys returns the revoked keys that have live entries.
 func (tx *Tx) orphanedKeys() (keys []uint16) {
-	for key, row := range maps.Collect(tx.Rows(entry.Keys)) {
-		if row.Has(entry.Revoked) && tx.one([]any{new(int64)}, "SELECT ref FROM bodies WHERE "+signer+" = $1 LIMIT 1", entry.KeyMark(uint16(key))) {
-			keys = append(keys, uint16(key))
+	var marks []any
+	numbers := map[string]uint16{}
+	for key, row := range tx.Rows(entry.Keys) {
+		if row.Has(entry.Revoked) {
+			mark := entry.KeyMark(uint16(key))
+			marks, numbers[string(mark)] = append(marks, mark), uint16(key)
+		}
+	}
+	var mark []byte
+	for list, some := range tx.strides(marks, 1) {
+		for range tx.each([]any{&mark}, "SELECT DISTINCT "+signer+" FROM bodies WHERE "+signer+" IN ("+list+")", some...) {
+			keys = append(keys, numbers[string(mark)])
 		}
 	}
 	return keys

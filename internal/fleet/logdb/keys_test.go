@@ -49,7 +49,7 @@ func TestARevokedInstanceLeavesItsOrphansToTheOthersAndMakesNoMore(t *testing.T)
 func TestALookForOrphansDoesNotReadEveryEntry(t *testing.T) {
 	testkit.Check(t, newDB(t).View(func(tx *Tx) error {
 		var plan string
-		tx.one([]any{new(int), new(int), new(int), &plan}, "EXPLAIN QUERY PLAN SELECT ref FROM bodies WHERE "+signer+" = $1", entry.KeyMark(1))
+		tx.one([]any{new(int), new(int), new(int), &plan}, "EXPLAIN QUERY PLAN SELECT ref FROM bodies WHERE "+signer+" IN (($1))", entry.KeyMark(1))
 		if !strings.Contains(plan, "bodies_by_signer") {
 			t.Error(plan)
 		}

@@ -26,8 +26,8 @@ type Pool interface {
 	transactor
 	// Mend checks all of the database through db, and rebuilds it if it is damaged. It returns the life in which it is sound.
 	Mend(db *DB) (life string, _ error)
-	// Writable fails, or waits, while another program keeps changes from being committed. It writes nothing.
-	Writable(db *DB) error
+	// Writable fails while another program keeps changes from being committed. It writes nothing.
+	Writable() error
 	Close() error
 }
 
@@ -180,7 +180,7 @@ func (p *filePool) awaitWhole() error {
 	}
 }
 
-func (p *filePool) Writable(*DB) error {
+func (p *filePool) Writable() error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.conn == nil {

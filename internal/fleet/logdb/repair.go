@@ -3,6 +3,7 @@ package logdb
 import (
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"math"
 	"os"
 	"path/filepath"
@@ -45,13 +46,15 @@ func (db *DB) Check() error {
 
 func (tx *Tx) consistent() bool {
 	live, named := map[entry.Ref]int{}, 0
-	var table, ref int64
+	rows := map[entry.Ref][]uint64{} // the hashes of each entry's live ones
+	var table, key, ref int64
 	var encoded, id []byte
 	var versions entry.Versions
-	for range tx.each([]any{&table, &encoded}, "SELECT tbl, versions FROM states") {
+	for range tx.each([]any{&table, &key, &encoded}, "SELECT tbl, key, versions FROM states") {
 		versions = entry.AppendVersions(versions[:0], encoded)
 		for _, v := range versions {
 			live[v.Ref] += entry.Row{Cells: v.Cells}.Size()
+			rows[v.Ref] = append(rows[v.Ref], hashOf(entry.Table(table), entry.Row{Key: uint64(key), Cells: v.Cells}))
 		}
 		if name, _ := versions.Merged().Get(entry.Name); entry.Table(table) == entry.Accounts && len(name.Value) > 0 {
 			named++
@@ -66,6 +69,9 @@ func (tx *Tx) consistent() bool {
 		if string(id) != string(sum[:]) || size != live[entry.Ref(ref)] || entry.Ref(ref) > tx.summary.LastRef {
 			return false
 		}
+		if !hasRows(encoded, rows[entry.Ref(ref)]) {
+			return false
+		}
 		digests.Toggle(sum)
 		delete(live, entry.Ref(ref))
 	}
@@ -78,6 +84,25 @@ func (tx *Tx) consistent() bool {
 	tx.one([]any{&entries, &bodies, &dropped},
 		"SELECT (SELECT count(*) FROM entries), (SELECT count(*) FROM bodies), (SELECT coalesce(max(serial), 0) FROM dropped)")
 	return len(live) == 0 && digests == *want && names == named && entries == bodies && dropped == tx.summary.Dropped
+}
+
+var rowSeed = maphash.MakeSeed()
+
+func hashOf(table entry.Table, r entry.Row) uint64 {
+	return maphash.Comparable(rowSeed, [3]uint64{uint64(table), r.Key, maphash.Bytes(rowSeed, r.Cells)})
+}
+
+// hasRows reports whether an entry has the rows with some hashes.
+func hasRows(signed []byte, hashes []uint64) bool {
+	e, err := entry.Parse(signed)
+	if err != nil {
+		return false
+	}
+	has := make(map[uint64]bool, len(e.Rows))
+	for _, r := range e.Rows {
+		has[hashOf(e.Table, r)] = true
+	}
+	return !slices.ContainsFunc(hashes, func(hash uint64) bool { return !has[hash] })
 }
 
 // Rebuild replaces the file by one with every entry that can still be read from it, and returns where the old one is kept.

@@ -1,13 +1,16 @@
 package logdb
 
 import (
+	"bytes"
 	"database/sql"
+	"errors"
 	"fmt"
 	"os"
 	"runtime"
 	"testing"
 	"time"
 
+	"larchway.example/larchway/internal/base/statefile"
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/entry"
@@ -152,4 +155,30 @@ func TestCommandsAndReadersBeginNoNewLife(t *testing.T) {
 			t.Fatal("a command's change was taken for a restore")
 		}
 	}
+}
+
+func TestARowThatTheDiskHasGarbledIsNotSignedAndIsMended(t *testing.T) {
+	t.Parallel()
+	file := newShop(t)
+	sell(t, file, 0, 100)
+	testkit.Check(t, file.Update(func(tx *Tx) error {
+		tx.exec("UPDATE states SET versions = $1 WHERE key = 0", entry.Versions{{Ref: 1, Cells: named(0, "usex0").Cells}}.Append(nil))
+		return nil
+	}))
+	db := keptOpen(t, file)
+	life := lifeAfter(t, db)
+	err := db.Update(func(tx *Tx) error {
+		tx.Gather(func() { tx.Write(entry.Accounts, []entry.Row{{Key: 0, Cells: entry.Revocation()}}) })
+		return nil
+	})
+	if !errors.Is(err, statefile.ErrDamaged) {
+		t.Errorf("a change to it: %v", err)
+	}
+	expectSound(t, db, life, 100)
+	testkit.Check(t, db.View(func(tx *Tx) error {
+		if row := tx.Row(entry.Accounts, 0); !bytes.Equal(row, named(0, "user0").Cells) {
+			t.Errorf("the row is %q", row)
+		}
+		return nil
+	}))
 }

@@ -50,8 +50,8 @@ func (db *DB) MendTables(shapeIn func(life string) Shape) (life string, err erro
 }
 
 func (tx *Tx) refill(shape Shape) error {
-	if err := tx.checkNetwork(); err != nil {
-		return err
+	if owner := tx.Note(networkNote); owner != nil && !bytes.Equal(owner, tx.db.Authority[:]) {
+		return tx.Claim() // which says so
 	}
 	tx.db.noteRebuilt("database", tx.db.Path)
 	tx.exec(shape.Hold)
@@ -79,23 +79,10 @@ const networkNote = "network"
 
 // Claim keeps two networks from sharing a database.
 func (tx *Tx) Claim() error {
-	if tx.Note(networkNote) == nil {
+	if owner := tx.Note(networkNote); owner == nil {
 		tx.SetNote(networkNote, tx.db.Authority[:])
-	}
-	return tx.checkNetwork()
-}
-
-func (tx *Tx) checkNetwork() error {
-	if owner := tx.Note(networkNote); owner != nil && !bytes.Equal(owner, tx.db.Authority[:]) {
+	} else if !bytes.Equal(owner, tx.db.Authority[:]) {
 		return fmt.Errorf("%s holds another network's accounts", tx.db.Path)
-	}
-	return nil
-}
-
-// TouchTables needs the rights and the locks that a change does, and changes nothing.
-func TouchTables(tx *Tx) error {
-	for _, table := range Tables {
-		tx.exec("DELETE FROM " + table + " WHERE false")
 	}
 	return nil
 }

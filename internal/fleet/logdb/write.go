@@ -348,8 +348,11 @@ func (tx *Tx) repeat(table entry.Table, refs []entry.Ref) int {
 		}
 		tx.readAhead(table, e.Rows)
 		for _, r := range e.Rows {
-			if slices.ContainsFunc(tx.versions(table, r.Key), func(v entry.Version) bool { return v.Ref == ref }) {
-				rows = append(rows, entry.Row{Key: r.Key})
+			for _, v := range tx.versions(table, r.Key) {
+				if v.Ref == ref {
+					tx.checkRow(e, entry.Row{Key: r.Key, Cells: v.Cells})
+					rows = append(rows, entry.Row{Key: r.Key})
+				}
 			}
 		}
 	}

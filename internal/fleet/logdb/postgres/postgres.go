@@ -163,7 +163,26 @@ func shapeIn(life string) logdb.Shape {
 
 func (p *pool) Mend(db *logdb.DB) (string, error) { return db.MendTables(shapeIn) }
 
-func (p *pool) Writable(db *logdb.DB) error { return db.Update(logdb.TouchTables) }
+// touch needs the rights and the locks that a change does, and changes nothing. It is one message, so a slow line keeps no lock.
+var touch = settings + fmt.Sprintf(", set_config('lock_timeout', '1s', true), pg_advisory_xact_lock(%d);", int64(writersLock)) +
+	"DELETE FROM " + strings.Join(logdb.Tables, " WHERE false; DELETE FROM ") + " WHERE false"
+
+func (p *pool) Writable() error {
+	ctx, cancel := context.WithTimeout(context.Background(), connectLimit)
+	defer cancel()
+	_, err := p.ExecContext(ctx, touch)
+	p.evictAfter(ctx, err)
+	return err
+}
+
+// evictAfter reports whether an error is that of a wait for a lock, and then ends the session of a writer that is cut off.
+func (p *pool) evictAfter(ctx context.Context, err error) bool {
+	if refusal, ok := errors.AsType[*pgconn.PgError](err); !ok || refusal.Code != lockNotAvailable {
+		return false
+	}
+	_, _ = p.ExecContext(ctx, evict, int64(writersLock)) // a role may not end another's session, and then the wait goes on
+	return true
+}
 
 func (p *pool) End(tx *sql.Tx, commit bool) error {
 	if commit {
@@ -183,10 +202,9 @@ func lifeOf(ctx context.Context, tx *sql.Tx) (found string, _ error) {
 func (p *pool) Begin(ctx context.Context, readOnly bool) (*sql.Tx, string, error) {
 	for {
 		tx, life, err := p.begin(ctx, readOnly)
-		if refusal, ok := errors.AsType[*pgconn.PgError](err); !ok || refusal.Code != lockNotAvailable {
+		if !p.evictAfter(ctx, err) {
 			return tx, life, err
 		}
-		_, _ = p.ExecContext(ctx, evict, int64(writersLock)) // a role may not end another's session, and then the wait goes on
 	}
 }
 

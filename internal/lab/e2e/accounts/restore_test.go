@@ -91,3 +91,16 @@ func TestANameIsOneInAnyCaseWhateverPostgreSQLsLocale(t *testing.T) {
 		}
 	}
 }
+
+func TestTheServiceMendsAFoldersLogThatWasRestoredInPart(t *testing.T) {
+	testkit.Slow(t)
+	r := newRig(t)
+	service := r.serve(r.bed.Net)
+	r.ok("POST /api/user", shop.Fields{"username": "ada"})
+	service.restartAfter(func() {
+		path := filepath.Join(r.bed.Net, "log.db")
+		testkit.Check(t, os.Truncate(path, testkit.Must(os.Stat(path)).Size()/2))
+	})()
+	r.await("it to serve", func() bool { return strings.Contains(string(service.Tail()), "log was damaged") })
+	r.expect(409, "POST /api/user", shop.Fields{"username": "ada"})
+}

@@ -77,3 +77,22 @@ func TestAWriterThatIsCutOffWithinAStatementLosesItsLock(t *testing.T) {
 	defer unread.Close()
 	r.await("a sale", func() bool { return r.once("POST", "/api/user", `{"username":"bob"}`) == http.StatusOK })
 }
+
+func TestAServiceWhoseTableIsLockedIsNotHealthy(t *testing.T) {
+	testkit.Slow(t)
+	postgresPrograms(t)
+	r := newRig(t)
+	s := r.newServer()
+	s.wipe()
+	s.start()
+	url := urlOf(s) + "&synchronous_commit=local"
+	r.serve(r.newKey("shop", "90d"), "--database", url)
+	r.ok("GET /health", nil)
+	other := testkit.Must(sql.Open("pgx", url))
+	defer other.Close()
+	locking := testkit.Must(other.Begin())
+	testkit.Must(locking.Exec("LOCK TABLE states IN SHARE MODE"))
+	r.await("its health to fail", func() bool { return r.once("GET", "/health", "") == http.StatusServiceUnavailable })
+	testkit.Check(t, locking.Rollback())
+	r.await("it to recover", func() bool { return r.once("GET", "/health", "") == http.StatusOK })
+}
