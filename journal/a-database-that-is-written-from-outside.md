@@ -11,6 +11,7 @@ Release 0.5 looked for one entry in each transaction. That notices a database wh
 | Another program opened and closed the file for writing within our commit (inotify) | SQLite on Linux | A quick `cp`, whose time our own writes would hide |
 | A table has another file, or lacks its key | PostgreSQL | `DROP`, `TRUNCATE`, `--clean`, a restore that is under way or was cut short |
 | The tables do not end at one point, or lack the last entry, row or name that this process saw | Both | Tables that are loaded one by one, and `DELETE` |
+| A row that a job has read is not as its entry has it | Both | A byte that the disk has garbled, which would otherwise be answered, and signed with the next change |
 | A broken constraint, or a missing table | Both | What the others missed |
 
 Commands write to the folder's own log too. Each gives the queue's file the log's time after its commit, and the pool takes that as its word. A command of release 0.5 does not, which costs one check.
@@ -26,9 +27,9 @@ Commands write to the folder's own log too. Each gives the queue's file the log'
 
 **A wrong guess.** The first witness remembered a name only if this process had stored one, and a reader that overtook the writer could erase that. `DELETE FROM names` under load then gave a 404. The witness now takes any name, and keeps each of its parts by itself.
 
-**What it does not see.** A hand-written statement that changes some old rows of PostgreSQL and nothing else is noticed only at the next check. That is no way of loading a backup.
+**What it does not see.** A hand-written statement that deletes some old rows or names of PostgreSQL and nothing else is noticed only at the next check. That is no way of loading a backup.
 
-**Cost.** A rebuild waits until the file has been still for 2 s, so that a copy can end. A copy that pauses for longer goes on into the file that was set aside. PostgreSQL is now read whole at each instance's start, as SQLite already was. A mere restart or failover of its server needs no check.
+**Cost.** A rebuild waits until the file has been still for 2 s, so that a copy can end. A copy that pauses for longer goes on into the file that was set aside. PostgreSQL is now read whole at each instance's start, as a service's own SQLite file already was, and so is a folder's log. A job also reads the entry of each row that it changes. A mere restart or failover of its server needs no check.
 
 With 200,000 accounts on four cores of a busy machine, a start on PostgreSQL took 0.8 s where it had taken 0.4 to 0.6 s. The first start after an upgrade, which also folds the names, took 1.8 s on either database.
 The longer look made a short read of SQLite three times as slow, 0.48 to 0.57 ms against 0.13 to 0.16, of which most was the parsing of its query. The pool now keeps its statements. In three alternating runs such a read took 0.09 to 0.15 ms of CPU, against 0.15 to 0.23 in release 0.5. Sales one at a time varied more from run to run than between the releases.
