@@ -173,3 +173,11 @@ func (db *DB) transact(readOnly bool, f func(*Tx) error) (err error) {
 	commit = err == nil
 	return err
 }
+
+// Writable fails while another program keeps a Pool from committing changes.
+func (db *DB) Writable() error {
+	if db.Pool == nil {
+		return nil
+	}
+	return db.Pool.Writable()
+}

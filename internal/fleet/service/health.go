@@ -48,7 +48,7 @@ func (s *Service) checkWritable(st *state) {
 	if st.locked == nil && time.Since(st.writable) < checkEvery {
 		return
 	}
-	st.locked = s.db.Pool.Writable()
+	st.locked = s.db.Writable()
 	if st.locked == nil {
 		st.writable = time.Now()
 	}
