@@ -127,27 +127,59 @@ func keyRevokeCommand() *cobra.Command {
 		Long: `Have the exits refuse a key. All that it has signed so far is signed again with the root
 key, so no customer is cut off. If the key was stolen, that includes what the thief did.`,
 	}
-	name, at := accessNameFlag(cmd), new(authority.Attempts)
-	revoke := func(cmd *cobra.Command, a *authority.Authority) error {
+	name := accessNameFlag(cmd)
+	return onFolder(cmd, func(cmd *cobra.Command) error { return revokeKey(cmd, *name) })
+}
+
+// revocation returns the work of ending the keys that have a name.
+func revocation(at *authority.Attempts, name string) folderWork {
+	return func(cmd *cobra.Command, a *authority.Authority) error {
 		return a.Batch(func() error {
-			_, err := a.Once(at, revoking(*name), func() error { return nil }) // even a repeat must leave no key of the name
-			return errors.Join(err, eachNamed(entry.Keys, name, (*authority.Authority).RevokeAccess)(cmd, a))
+			_, err := a.Once(at, revoking(name), func() error { return nil }) // even a repeat must leave no key of the name
+			return errors.Join(err, eachNamed(entry.Keys, &name, (*authority.Authority).RevokeAccess)(cmd, a))
 		})
 	}
-	return attempting(at, onFolder(cmd, func(cmd *cobra.Command) error {
-		// The exits get the new signatures before they refuse the old. The last round takes in what the key signed meanwhile.
-		adopt := func(a *authority.Authority, _ entry.Table, key authority.Access) error { return a.Adopt(key) }
-		var last contact
-		note := func(_ *cobra.Command, c contact) error { last = c; return nil }
-		for _, step := range []folderWork{eachNamed(entry.Keys, name, adopt), revoke, eachNamed(entry.Keys, name, adopt)} {
-			if err := changeAndPublish(cmd, note, step); err != nil {
-				return fmt.Errorf("the key may still work, so run this again: %w", err)
-			}
+}
+
+func revokeKey(cmd *cobra.Command, name string) (err error) {
+	var at authority.Attempts
+	defer func() { err = at.End(err) }()
+	// The exits get the new signatures before they refuse the old. The last round takes in what the key signed meanwhile.
+	adopt := eachNamed(entry.Keys, &name, func(a *authority.Authority, _ entry.Table, key authority.Access) error { return a.Adopt(key) })
+	var last contact
+	note := func(_ *cobra.Command, c contact) error { last = c; return nil }
+	for _, step := range []folderWork{adopt, revocation(&at, name), adopt} {
+		if err := changeAndPublish(cmd, note, step); err != nil {
+			return fmt.Errorf("the key may still work, so run this again: %w", err)
 		}
-		if last.service && !last.quorum {
-			return errors.New(`the key is revoked, but its latest changes may be missing: run "larchway fleet sync" within a day, when more than half of the exits answer`)
+	}
+	if last.service && !last.quorum {
+		return errors.New(`the key is revoked, but its latest changes may be missing: run "larchway fleet sync" within a day, when more than half of the exits answer`)
+	}
+	fmt.Fprintf(cmd.ErrOrStderr(), "Revoked the key %q.\n", name)
+	return nil
+}
+
+// revokeKeyInFolder leaves the revocation unfinished, for a repeat or "fleet sync".
+func revokeKeyInFolder(cmd *cobra.Command, name string) error {
+	var at authority.Attempts
+	err := inFolder(cmd, revocation(&at, name))
+	_ = at.End(errors.New("no exit has been told"))
+	if err == nil {
+		fmt.Fprintf(cmd.ErrOrStderr(), "The folder has revoked the key %q. Run \"larchway fleet sync\" within a day, or the key's latest changes may be lost.\n", name)
+	}
+	return err
+}
+
+// keysToRevoke returns the names of those that are in force, or whose revocation has not finished.
+func keysToRevoke(a *authority.Authority, keys []authority.Access) (names []string, _ error) {
+	for _, key := range keys {
+		unfinished, err := a.Unfinished(revoking(key.Name))
+		if err != nil {
+			return names, err
+		} else if unfinished || !key.Revoked {
+			names = append(names, key.Name)
 		}
-		fmt.Fprintf(cmd.ErrOrStderr(), "Revoked the key %q.\n", *name)
-		return nil
-	}))
+	}
+	return slices.Compact(names), nil
 }

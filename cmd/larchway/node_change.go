@@ -32,12 +32,6 @@ cut off holds its session for five minutes.`,
 	}
 	cmd.Flags().BoolVar(&cancel, "cancel", false, "put the exit back in service")
 	cmd.Flags().BoolVar(&wait, "wait", false, "return only when the exit has no session left")
-	cmd.PostRunE = func(cmd *cobra.Command, _ []string) error {
-		if !wait {
-			return nil
-		}
-		return awaitDrained(cmd.Context(), cmd, cmd.Flag("name").Value.String())
-	}
 	stateCommand(cmd, func() fleet.State {
 		if cancel {
 			return fleet.Active
@@ -46,7 +40,12 @@ cut off holds its session for five minutes.`,
 	})
 	cmd.MarkFlagsMutuallyExclusive("wait", "cancel")
 	cmd.MarkFlagsMutuallyExclusive("wait", "offline")
-	return cmd
+	return then(cmd, func(cmd *cobra.Command, err error) error {
+		if err != nil || !wait {
+			return err
+		}
+		return awaitDrained(cmd.Context(), cmd, cmd.Flag("name").Value.String())
+	})
 }
 
 func awaitDrained(ctx context.Context, cmd *cobra.Command, name string) error {
@@ -70,7 +69,10 @@ func nodeRetireCommand() *cobra.Command {
 learn a replacement. Use it for a server that is given up, lost or seized. Drain a
 healthy exit first. The command waits until other exits have the use that an exit
 holds, and until its relays have heard of them, unless it was seized. The name and
-the address can be given to a new node.`,
+the address can be given to a new node.
+
+With --seized it also revokes the delegated key that "larchway setup" gave the node's
+server, and new links no longer name that server for their short addresses.`,
 		Example: "  larchway node retire mynet --name r1",
 	}, func() fleet.State { return fleet.Retired })
 	seized := cmd.Flags().Bool("seized", false, "its keys are in the wrong hands, so the use that an exit has counted is void; it may be retired already")
@@ -81,13 +83,17 @@ the address can be given to a new node.`,
 		}
 		return nil
 	}
-	cmd.PostRunE = func(cmd *cobra.Command, _ []string) error {
-		if offline, _ := cmd.Flags().GetBool("offline"); offline || !*seized {
-			return nil
+	return then(cmd, func(cmd *cobra.Command, err error) error {
+		if !*seized {
+			return err
+		}
+		offline, _ := cmd.Flags().GetBool("offline")
+		tellExits := err == nil && !offline
+		if err = errors.Join(err, shutOutServer(cmd, tellExits)); err != nil || offline {
+			return err
 		}
 		return lowerResets(cmd)
-	}
-	return cmd
+	})
 }
 
 // stateCommand completes a command that puts the node --name in a state.
@@ -113,6 +119,9 @@ func stateCommand(cmd *cobra.Command, wanted func() fleet.State) *cobra.Command 
 			return err
 		}
 		fmt.Fprintf(cmd.ErrOrStderr(), "%s is now %s.\n", *name, wanted())
+		if wanted() == fleet.Retired && nodeBeingSeized(cmd) == "" {
+			tellOfServersKey(cmd, a)
+		}
 		if written && !writesMirror(a) {
 			fmt.Fprintln(cmd.ErrOrStderr(), "Warning: no exit in service has a --mirror-dir now, so the mirrors will go stale. Give another one with \"larchway node set\".")
 		}

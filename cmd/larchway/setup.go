@@ -37,8 +37,8 @@ type setupRun struct {
 
 	server *setup.Server
 	nodes  []setup.Node
-	// accounts is nil unless the server runs the accounts service, and zero if this run has not moved its pages.
-	accounts *setup.Accounts
+	// service is nil unless this run has started the accounts service, or found it running.
+	service *setup.Service
 }
 
 func setupCommand() *cobra.Command {
@@ -85,6 +85,7 @@ func (r *setupRun) run(cmd *cobra.Command, args []string) (err error) {
 		}
 	}()
 	r.named = cmd.Flags().Changed("name")
+	r.NamesRelay = cmd.Flags().Changed("port") || cmd.Flags().Changed("domain")
 	var addr netip.Addr
 	if r.addr != "" {
 		if addr, err = parseIP(r.addr); err != nil {
@@ -108,7 +109,6 @@ func (r *setupRun) run(cmd *cobra.Command, args []string) (err error) {
 	if err := r.server.CheckNoHop(); err != nil {
 		return err
 	}
-	r.accountsOnly = r.accountsOnly || r.server.HasOnlyAccounts()
 	program, err := r.programToInstall()
 	if err == nil {
 		err = r.makeFolder(cmd)
@@ -129,30 +129,32 @@ func (r *setupRun) run(cmd *cobra.Command, args []string) (err error) {
 		if err := r.start(cmd, program); err != nil {
 			return err
 		}
-		warnOf(cmd, inFolder(cmd, func(_ *cobra.Command, a *authority.Authority) error { return r.server.SaveLogin(a, r.kitDir()) }))
-		if err := r.serveAccounts(cmd); err != nil && r.pagesURL != "" {
-			return fmt.Errorf("the nodes run, but the accounts service does not: %w", err)
-		} else if err != nil {
-			fmt.Fprintf(cmd.ErrOrStderr(), "The accounts service is not set up: %v\n", err)
+		if err := r.serveAccounts(cmd); err != nil {
+			return errors.Join(r.finish(cmd), fmt.Errorf("the nodes run, but the accounts service is not set up: %w", err))
 		}
-		invited, failure := r.invite(cmd)
-		if cmd.Context().Err() != nil {
-			return cmd.Context().Err()
-		} else if err := r.report(cmd, invited); err != nil {
-			return err
-		}
-		r.checkRelays(cmd)
-		if err := r.reportPages(cmd, invited); err != nil {
-			return err
-		}
-		if err := r.warnOfFaults(cmd); err != nil || failure == nil {
-			return err
-		} else if !r.upgrade {
-			return fmt.Errorf("the server is set up, but there is no invite: %w", failure)
-		}
-		fmt.Fprintf(cmd.ErrOrStderr(), "Warning: the server is upgraded, but there is no invite: %v\n", failure)
-		return nil
+		return r.finish(cmd)
 	}))
+}
+
+// finish prints the invite and what the server runs, and checks that from this computer.
+func (r *setupRun) finish(cmd *cobra.Command) error {
+	invited, failure := r.invite(cmd)
+	if cmd.Context().Err() != nil {
+		return cmd.Context().Err()
+	} else if err := r.report(cmd, invited); err != nil {
+		return err
+	}
+	r.checkRelays(cmd)
+	if err := r.reportPages(cmd, invited); err != nil {
+		return err
+	}
+	if err := r.warnOfFaults(cmd); err != nil || failure == nil {
+		return err
+	} else if !r.upgrade {
+		return fmt.Errorf("the server is set up, but there is no invite: %w", failure)
+	}
+	fmt.Fprintf(cmd.ErrOrStderr(), "Warning: the server is upgraded, but there is no invite: %v\n", failure)
+	return nil
 }
 
 // call runs another command on the network's folder.
@@ -240,8 +242,10 @@ func (r *setupRun) start(cmd *cobra.Command, program []byte) error {
 		return err
 	}
 	fmt.Fprintln(cmd.ErrOrStderr(), "Starting the nodes.")
-	if err := r.server.Start(r.nodes); err != nil {
+	if kept, err := r.server.Start(r.nodes); err != nil {
 		return err
+	} else if kept != nil {
+		fmt.Fprintf(cmd.ErrOrStderr(), "These nodes keep their files until --upgrade, since the server's program could not read new ones: %s.\n", strings.Join(kept, ", "))
 	}
 	if err := r.admitOperator(cmd); err != nil {
 		return err
@@ -266,24 +270,37 @@ func (r *setupRun) admitOperator(cmd *cobra.Command) error {
 	} else if err := r.sign(cmd); err != nil {
 		return err
 	}
-	return r.server.Start(r.nodes)
+	_, err := r.server.Start(r.nodes)
+	return err
 }
 
 func (r *setupRun) kitDir() string { return kitDirOf(r.net) }
 
-// recognise finds the nodes that the server has already, and takes their address for its own.
+// recognise finds the server's record, and decides from that and the flags whether it is to have nodes.
 func (r *setupRun) recognise(cmd *cobra.Command, a *authority.Authority) error {
-	if err := r.server.Recover(a, r.kitDir()); err != nil {
+	if err := r.server.Recognise(a, r.kitDir()); err != nil {
 		return err
 	}
-	if err := r.server.CheckAccounts(a); err != nil {
+	wantsNodes := r.NamesRelay || r.exitAddr.IsValid()
+	switch hasOnlyAccounts := r.server.RunsOnlyAccounts(a, r.upgrade); {
+	case r.RelayOnly:
+	case (hasOnlyAccounts || r.accountsOnly) && wantsNodes:
+		return errors.New("the server is to have only the accounts service, so --port, --domain and --exit-addr do not apply. To add a relay there, give --relay-only")
+	case hasOnlyAccounts:
+		r.accountsOnly = true
+	case r.upgrade && !r.accountsOnly && !wantsNodes && r.server.HasLostAllNodes(a):
+		return errors.New("the server's nodes are all retired, so there is nothing to upgrade. To give it new ones, leave out --upgrade")
+	}
+	if !r.accountsOnly {
+		return r.server.ChooseExitAddr(cmd.Context(), a, r.exitAddr)
+	}
+	if here, err := r.server.Nodes(a); err != nil {
 		return err
+	} else if len(here) > 0 {
+		return errors.New("the server has nodes, so leave out --accounts-only; --pages-url moves the short addresses to it")
 	}
-	if r.accountsOnly {
-		return a.CheckMirrorAddr(r.server.Addr)
-	}
-	r.server.KeepChoice(a)
-	return r.server.ChooseExitAddr(cmd.Context(), a, r.exitAddr)
+	r.server.ExitAddr = r.server.Addr
+	return a.CheckMirrorAddr(r.server.Addr)
 }
 
 // sign also tells the exits that run, whose firewalls must admit the new nodes.
@@ -443,6 +460,9 @@ func (r *setupRun) report(cmd *cobra.Command, invited bool) error {
 	return inFolder(cmd, func(_ *cobra.Command, a *authority.Authority) error {
 		r.reportExitAddr(w)
 		r.offerDomain(w)
+		if !slices.ContainsFunc(r.nodes, func(n setup.Node) bool { return n.Role == fleet.RoleRelay }) {
+			fmt.Fprintln(w, "Its relay has been retired. --relay-only would add another at the same address.")
+		}
 		if len(a.InService()) == len(r.nodes) {
 			fmt.Fprintln(w, "One block of this address, or one crash of this machine, ends the service. To outlast either, run this for a second server.")
 		}

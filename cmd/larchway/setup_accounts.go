@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -14,7 +13,6 @@ import (
 	"larchway.example/larchway/internal/base/ctxtime"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
-	"larchway.example/larchway/internal/fleet/kit"
 	"larchway.example/larchway/internal/fleet/service/panel"
 	"larchway.example/larchway/internal/fleet/setup"
 )
@@ -48,9 +46,6 @@ func (w *accountsWishes) read(cmd *cobra.Command) (err error) {
 
 // runAccountsOnly is the whole of a run for a server that has no nodes.
 func (r *setupRun) runAccountsOnly(cmd *cobra.Command, program []byte) error {
-	if r.server.HasNodes() {
-		return errors.New("the server has nodes, so leave out --accounts-only; --pages-url moves the short addresses to it")
-	}
 	err := changeAndPublish(cmd, askNothing, func(cmd *cobra.Command, a *authority.Authority) error {
 		if len(a.ExitRecords()) == 0 {
 			return errors.New("a network's first server needs exits, so leave out --accounts-only")
@@ -73,73 +68,77 @@ func (r *setupRun) runAccountsOnly(cmd *cobra.Command, program []byte) error {
 	return r.reportPages(cmd, false)
 }
 
-// needsPages reports whether the network's short addresses are to move to this server.
-func (r *setupRun) needsPages(a *authority.Authority) bool {
-	host := a.Pages().Host
-	isThere := func(n *authority.Node) bool { return n.Addr.Addr() == host.Addr.Addr() }
-	switch {
-	case r.pagesHost.URL != "":
-		return true
-	case r.server.HasAccounts():
-		return host.URL == "" // a run was interrupted
-	case r.accountsOnly:
-		return true
-	case !slices.ContainsFunc(r.nodes, func(n setup.Node) bool { return n.Role == fleet.RoleExit }):
-		return false // a relay's server is the likeliest to be found and seized
-	}
-	hostIsGone := slices.ContainsFunc(a.Nodes(), isThere) && !slices.ContainsFunc(a.InService(), isThere)
-	return host.URL == "" || hostIsGone || r.server.Owns(host.Addr.Addr())
-}
-
-// serveAccounts installs or mends the accounts service, if this server is to have it. Links name its pages only once it has started.
+// serveAccounts applies the server's plan for the accounts service. Links name its pages only once it is healthy.
 func (r *setupRun) serveAccounts(cmd *cobra.Command) error {
-	var (
-		plan     setup.Accounts // zero if the server keeps its own
-		network  string
-		key      []byte
-		replaced []string
-	)
 	if r.noAccounts {
 		return nil
 	}
-	canServe := r.server.CanServePages()
-	err := publishIfSigned(cmd, func(a *authority.Authority) (err error) {
-		moves := r.needsPages(a)
-		if !moves && !r.server.HasAccounts() {
-			return nil
-		} else if !canServe {
-			return errors.New("the server's program is too old for it, so run this with --upgrade")
-		}
-		if moves {
-			if plan, err = r.server.PlanAccounts(a, cmp.Or(r.pagesHost, r.formerHost(a)), r.accountsOnly); err != nil {
-				return err
-			}
-		}
-		network = kit.NetworkID(a)
-		key, replaced, err = r.server.AccountsKey(a, r.kitDir())
-		return err
-	})
-	if err != nil || key == nil {
-		return err
+	if canServe := r.server.CanServePages(); !canServe && (r.accountsOnly || r.pagesURL != "" || r.server.HasAccounts()) {
+		return errors.New("the server's program is too old for it, so run this with --upgrade")
+	} else if !canServe {
+		fmt.Fprintln(cmd.ErrOrStderr(), "The server's program is too old for the accounts service, which needs --upgrade.")
+		return nil
 	}
-	moves := plan.Host.URL != ""
-	if moves {
-		if err := r.server.WriteAccounts(network, plan); err != nil {
+	var (
+		service  *setup.Service
+		network  fleet.PublicKey
+		key      []byte
+		replaced []string
+	)
+	err := publishIfSigned(cmd, func(a *authority.Authority) (err error) {
+		network = a.PublicKey()
+		service, err = r.server.PlanService(a, setup.ServiceWishes{Alone: r.accountsOnly, Host: r.pagesHost}, r.kitDir())
+		if err != nil || service == nil {
 			return err
 		}
-	}
-	if err := r.server.StartAccounts(key, moves || r.upgrade); err != nil {
+		var others []authority.Access
+		if key, others, err = r.server.AccountsKey(a, r.kitDir()); err == nil {
+			replaced, err = keysToRevoke(a, others)
+		}
+		return err
+	})
+	if err != nil || service == nil {
 		return err
 	}
-	r.accounts = &plan
-	for _, name := range replaced {
-		warnOf(cmd, r.call(cmd, keyRevokeCommand(), "--name", name))
+	if err := r.server.StartAccounts(network, key, r.upgrade); err != nil {
+		return err
 	}
+	var unrevoked error
+	for _, name := range replaced {
+		unrevoked = errors.Join(unrevoked, revokeKey(cmd, name))
+	}
+	return errors.Join(unrevoked, r.nameService(cmd, service))
+}
+
+// nameService waits for the service, and then has links name it if the plan says so.
+func (r *setupRun) nameService(cmd *cobra.Command, service *setup.Service) error {
+	if err := r.server.AwaitAccounts(cmd.Context()); err != nil {
+		return err
+	}
+	r.service = service
 	return publishIfSigned(cmd, func(a *authority.Authority) error {
-		p := a.Pages()
-		setIf(moves, &p.Host, plan.Host)
-		return a.SetPages(p)
+		if err := service.FinishMove(a); err != nil {
+			return err
+		}
+		r.tellOfMove(cmd, service)
+		return r.server.SettleService(a, r.kitDir())
 	})
+}
+
+// tellOfMove says what becomes of the addresses that users hold.
+func (r *setupRun) tellOfMove(cmd *cobra.Command, service *setup.Service) {
+	if service.Replaces == nil || service.Replaces.URL == "" || *service.Replaces == service.Host {
+		return
+	}
+	w, earlier := cmd.ErrOrStderr(), *service.Replaces
+	switch {
+	case earlier.URL == service.Host.URL:
+		fmt.Fprintf(w, "New links name %s for %s, so see that the name leads there.\n", service.Host.Addr.Addr(), earlier.URL)
+	case !r.server.Owns(earlier.Addr.Addr()):
+		fmt.Fprintf(w, "Earlier links and addresses still lead to %s, and work only while that answers.\n", earlier.URL)
+	case earlier.Addr.Port() != service.At.Port():
+		fmt.Fprintf(w, "Warning: the service has one port for pages, so the earlier addresses at %s no longer work. --pages-url with that port brings them back.\n", earlier.URL)
+	}
 }
 
 // publishIfSigned is for a folder that has just caught up.
@@ -155,15 +154,7 @@ func publishIfSigned(cmd *cobra.Command, work func(*authority.Authority) error) 
 	return err
 }
 
-// formerHost returns the pages' host if that is this server, which has lost its files. The addresses then stay as they are.
-func (r *setupRun) formerHost(a *authority.Authority) fleet.Mirror {
-	if host := a.Pages().Host; r.server.Owns(host.Addr.Addr()) {
-		return host
-	}
-	return fleet.Mirror{}
-}
-
-// pagesWait lets the service catch up with the exits, and get its certificate.
+// pagesWait lets the service hear that links name it, and get its certificate.
 const pagesWait = 20 * time.Second
 
 // reportPages says where the short addresses are, whether they work, and whether they would outlast a relay.
@@ -194,7 +185,7 @@ func (r *setupRun) reportPages(cmd *cobra.Command, invited bool) error {
 		return err
 	}
 	faults := checkMirrors(cmd.Context(), probes)
-	for end := time.Now().Add(pagesWait); r.accounts != nil && len(faults) > 0 && faults[0] != nil && time.Now().Before(end); {
+	for end := time.Now().Add(pagesWait); r.service != nil && len(faults) > 0 && faults[0] != nil && time.Now().Before(end); {
 		if !ctxtime.Sleep(cmd.Context(), time.Second/4) {
 			return cmd.Context().Err()
 		}
@@ -210,15 +201,15 @@ const secondHostAdvice = "If this network's relays are all replaced, each user w
 	"To avoid that, run this for another server with --accounts-only before you give links out."
 
 func (r *setupRun) reportAccounts(cmd *cobra.Command, host fleet.Mirror) {
-	if r.accounts == nil {
+	if r.service == nil {
 		return
 	}
 	w := cmd.ErrOrStderr()
 	fmt.Fprintf(w, "The accounts service runs on this server with a delegated key, which lasts a year or more from each run of this. "+
 		"Its API is at %s there, and \"larchway accounts admin add %s --name bot\" makes a token for it.\n", r.server.APIAddr(), shellWord(r.net))
 	fmt.Fprintln(w, panelAdvice(r.server.Target, r.server.APIAddr()))
-	if listen := r.accounts.Listen; listen.IsValid() && !r.server.Owns(host.Addr.Addr()) {
-		fmt.Fprintf(w, "Have the CDN pass requests on to https://%s, and accept a self-signed certificate there. The CDN can read the pages.\n", netip.AddrPortFrom(r.server.Addr, listen.Port()))
+	if r.service.Host == host && !r.server.Owns(host.Addr.Addr()) {
+		fmt.Fprintf(w, "Have the CDN pass requests on to https://%s, and accept a self-signed certificate there. The CDN can read the pages.\n", r.service.At)
 	}
 }
 

@@ -1,20 +1,24 @@
 package setup
 
 import (
+	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io/fs"
 	"net"
+	"net/http"
 	"net/netip"
-	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
+	"larchway.example/larchway/internal/base/ctxtime"
 	"larchway.example/larchway/internal/base/statefile"
+	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/fleet/entry"
@@ -30,24 +34,14 @@ const (
 	// A run replaces a key that has under half of this left.
 	keyLife = 2 * 365 * 24 * time.Hour
 
-	httpsPort, secondHTTPSPort, firstAPIPort = 443, 8443, 8000
+	firstAPIPort = 8000
+
+	// serviceWait lets the service catch up with the exits.
+	serviceWait = 45 * time.Second
 )
 
 // HasAccounts reports whether the server has the accounts service of some network.
 func (s *Server) HasAccounts() bool { return s.facts["accounts"] != nil }
-
-// HasOnlyAccounts reports whether it has that, and has never had a node.
-func (s *Server) HasOnlyAccounts() bool {
-	return s.HasAccounts() && s.facts["network"] == nil && !s.HasNodes()
-}
-
-// CheckAccounts fails if the server has another network's service.
-func (s *Server) CheckAccounts(a *authority.Authority) error {
-	if s.HasAccounts() && !s.facts.has("accounts", kit.NetworkID(a)) {
-		return errors.New("the server has the accounts service of another network. Give that network's folder with --net, or stop it and empty /etc/larchway")
-	}
-	return nil
-}
 
 // CanServePages reports whether the installed program is recent enough for that.
 func (s *Server) CanServePages() bool {
@@ -57,78 +51,7 @@ func (s *Server) CanServePages() bool {
 
 // Owns reports whether an IP address leads straight to the server.
 func (s *Server) Owns(ip netip.Addr) bool {
-	return ip == s.Addr || ip == s.ExitAddr || s.facts.has("address", ip.String())
-}
-
-// Accounts is how the service is to run on a server.
-type Accounts struct {
-	Host   fleet.Mirror // where the public finds its pages
-	Listen netip.AddrPort
-	acme   string // the name to get a certificate for
-}
-
-// PlanAccounts returns how to serve pages at host, which may be a CDN's. If that is zero, it chooses a port of the server.
-// With alone, the server has no nodes.
-func (s *Server) PlanAccounts(a *authority.Authority, host fleet.Mirror, alone bool) (Accounts, error) {
-	own, port := s.Addr, uint16(httpsPort)
-	switch {
-	case host.URL != "" && s.Owns(host.Addr.Addr()):
-		own, port = host.Addr.Addr(), host.Addr.Port()
-	case alone:
-	case host.URL != "":
-		port = secondHTTPSPort // which CDNs pass on
-	default:
-		own, port = s.ExitAddr, s.pagesPort(a)
-	}
-	plan := Accounts{Host: host, Listen: netip.AddrPortFrom(own, port)}
-	if host.URL == "" {
-		plan.Host = fleet.Mirror{URL: "https://" + hostOf(plan.Listen) + "/", Addr: plan.Listen}
-	}
-	if s.isTaken(a, plan.Listen) {
-		return plan, fmt.Errorf("port %d of the server is taken, so give --pages-url another, such as :%d, or use a second server with --accounts-only", port, secondHTTPSPort)
-	}
-	u, _ := url.Parse(plan.Host.URL) // it has been validated
-	isDirect, isName := plan.Host.Addr == plan.Listen, net.ParseIP(u.Hostname()) == nil
-	if isDirect && isName && port == httpsPort {
-		plan.acme = u.Hostname()
-	} else if isDirect {
-		plan.Host.Pin = a.PagesSeed().Pin()
-	}
-	if own == s.Addr && s.behindNAT() {
-		plan.Listen = netip.AddrPortFrom(netip.PrefixFrom(own, 0).Masked().Addr(), port)
-	}
-	return plan, nil
-}
-
-// hostOf returns an address as a URL has it.
-func hostOf(at netip.AddrPort) string {
-	text := at.String()
-	if at.Port() == httpsPort {
-		return text[:len(text)-len(":443")]
-	}
-	return text
-}
-
-func holds(n *authority.Node, at netip.AddrPort) bool {
-	last := n.Addr.Port()
-	if n.Role == fleet.RoleExit {
-		last = fleet.DirectoryAddr(n.Addr).Port()
-	}
-	return n.Addr.Addr() == at.Addr() && n.Addr.Port() <= at.Port() && at.Port() <= last
-}
-
-func (s *Server) isTaken(a *authority.Authority, at netip.AddrPort) bool {
-	return s.facts.has("port", strconv.Itoa(int(at.Port()))) || slices.ContainsFunc(a.InService(), func(n *authority.Node) bool { return holds(n, at) })
-}
-
-// pagesPort is the one on which most web servers have a second site, since a range of our own would mark the machine.
-// A CDN that is added later then keeps the port, and so the earlier addresses.
-func (s *Server) pagesPort(a *authority.Authority) uint16 {
-	port := uint16(secondHTTPSPort)
-	for s.isTaken(a, netip.AddrPortFrom(s.ExitAddr, port)) {
-		port++
-	}
-	return port
+	return ip.IsValid() && (ip == s.Addr || ip == s.ExitAddr || s.facts.has("address", ip.String()))
 }
 
 // APIAddr returns where the service takes the calls of bots.
@@ -143,72 +66,174 @@ func (s *Server) APIAddr() string {
 	return fmt.Sprint("127.0.0.1:", port)
 }
 
-const flagsText = `# The flags of "larchway accounts serve" for network %s
+const flagsText = `# The flags of "larchway accounts serve" for network %x
 # After a change, run "systemctl restart larchway-accounts".
 API_FLAGS="--listen %s"
 PAGES_FLAGS="%s"
 `
 
-// WriteAccounts puts a plan on the server. Of an earlier one, it changes only the flags for pages.
-func (s *Server) WriteAccounts(network string, plan Accounts) error {
-	flags := "--pages-listen " + plan.Listen.String()
-	if plan.acme != "" {
-		flags += " --pages-acme " + plan.acme
+// pagesWords returns the server's flags for pages, each with its value.
+func (s *Server) pagesWords() (flags [][]string) {
+	for _, word := range s.facts["pages-flags"] {
+		if strings.HasPrefix(word, "--") {
+			flags = append(flags, []string{word})
+		} else if last := len(flags) - 1; last >= 0 {
+			flags[last] = append(flags[last], word)
+		}
 	}
-	if s.HasAccounts() {
-		_, err := s.run(fmt.Sprintf(`sed -i 's|^PAGES_FLAGS=.*|PAGES_FLAGS="%s"|' %s`, flags, accountsFlags))
-		return err
-	}
-	if _, err := s.run("mkdir -p -m 700 /etc/larchway"); err != nil {
-		return err
-	}
-	return s.put(accountsFlags, "600", fmt.Appendf(nil, flagsText, network, s.APIAddr(), flags))
+	return flags
 }
 
-// StartAccounts starts the service on a key. One that runs is restarted if its key has changed, or with restart.
-func (s *Server) StartAccounts(key []byte, restart bool) error {
-	if err := s.put(accountsKey+".new", "600", key); err != nil {
-		return err
+// pagesFlag returns the value of one, or "".
+func (s *Server) pagesFlag(name string) string {
+	for _, words := range s.pagesWords() {
+		if value, found := strings.CutPrefix(strings.Replace(strings.Join(words, " "), "=", " ", 1), name+" "); found {
+			return value
+		}
 	}
-	script := fmt.Sprintf(`restart=%[3]t
-if [ -e %[1]s.new ]; then cmp -s %[1]s.new %[1]s || restart=true; mv %[1]s.new %[1]s; fi
+	return ""
+}
+
+// pagesFlags returns those for a port. They keep the cover site that the operator has chosen.
+func (s *Server) pagesFlags(p Port) string {
+	flags := []string{"--pages-listen", p.bound().String()}
+	if p.ACME != "" {
+		flags = append(flags, "--pages-acme", p.ACME)
+	}
+	for _, words := range s.pagesWords() {
+		isCertificate := strings.HasPrefix(words[0], "--pages-cert") || strings.HasPrefix(words[0], "--pages-key")
+		if strings.HasPrefix(words[0], "--pages-site-") || isCertificate && p.ACME == "" && s.record.Service.Host.Pin == (carrier.Pin{}) {
+			flags = append(flags, words...)
+		}
+	}
+	return strings.Join(flags, " ")
+}
+
+// setAsideDatabase is for a server that has had another network's service. A database has its network's key.
+const setAsideDatabase = `cd /var/lib/larchway-accounts 2>/dev/null && [ -s accounts.db ] || exit 0
+! cat accounts.db accounts.db-wal 2>/dev/null | od -An -vtx1 | tr -d ' \n' | grep -q "$key" || exit 0
+systemctl disable --now larchway-accounts 2>/dev/null || true
+aside=earlier-network-$(date +%s)
+mkdir -p $aside
+for file in accounts.db-* accounts.db; do [ ! -e $file ] || mv $file $aside; done
+`
+
+// startAccounts notes a change on the disk before it makes it, so that the next run restarts the service if this one does not get to.
+const startAccounts = `cd /etc/larchway
+[ ! -e accounts.pages$staged ] || { grep -v '^PAGES_FLAGS=' accounts.env; cat accounts.pages$staged; } >accounts.env$staged
+! $restart || touch accounts.changed
+for file in accounts.env accounts.key; do
+	if [ -e $file$staged ]; then part=$file$staged; else part=$file.new; fi
+	[ -e $part ] || continue
+	cmp -s $part $file || touch accounts.changed
+	chmod 600 $part; sync $part .; mv $part $file
+done
 systemctl daemon-reload
-if $restart; then systemctl try-restart %[2]s; fi
-systemctl enable --now %[2]s`, accountsKey, accountsUnit, restart)
-	_, err := s.run(alone + script)
+[ ! -e accounts.changed ] || systemctl try-restart larchway-accounts
+systemctl enable --now larchway-accounts
+rm -f accounts.changed
+`
+
+// StartAccounts runs the record's service on a key. One that runs is restarted if anything has changed, or with restart.
+// Of the operator's edits to its flags, it replaces only those that the port needs.
+func (s *Server) StartAccounts(network fleet.PublicKey, key []byte, restart bool) error {
+	p := s.record.Service.Port
+	_, err := s.run("mkdir -p -m 700 /etc/larchway")
+	if err == nil && !s.HasAccounts() {
+		_, err = s.run(alone + fmt.Sprintf("key=%x\n", network[:]) + setAsideDatabase)
+		if err == nil {
+			err = s.put(accountsFlags+staged, "600", fmt.Appendf(nil, flagsText, network[:6], s.APIAddr(), s.pagesFlags(p)))
+		}
+	} else if err == nil && (s.mustBind(p) || p.ACME != s.pagesFlag("--pages-acme")) {
+		err = s.put("/etc/larchway/accounts.pages"+staged, "600", fmt.Appendf(nil, "PAGES_FLAGS=\"%s\"\n", s.pagesFlags(p)))
+	}
+	if err == nil {
+		err = s.put(accountsKey+".new", "600", key)
+	}
+	if err == nil {
+		_, err = s.run(alone + fmt.Sprintf("staged=%s restart=%t\n", staged, restart) + startAccounts)
+	}
 	return err
 }
 
+// AwaitAccounts returns once the service says that it is healthy. If sshd forbids forwarding, it can only see that it listens.
+func (s *Server) AwaitAccounts(ctx context.Context) error {
+	host, port, err := net.SplitHostPort(s.APIAddr())
+	if err != nil {
+		return fmt.Errorf("--listen in %s: %w", accountsFlags, err)
+	}
+	if ip, _ := netip.ParseAddr(host); host == "" || ip.IsUnspecified() {
+		host = "127.0.0.1"
+	}
+	isHealthy := func() bool { return s.isHealthy(ctx, net.JoinHostPort(host, port)) }
+	if !s.forwards(ctx) {
+		isHealthy = func() bool {
+			listener, _ := s.run("ss -Hltn sport = :" + port)
+			return listener != ""
+		}
+	}
+	for end := time.Now().Add(serviceWait); !isHealthy(); {
+		if time.Now().After(end) {
+			return fmt.Errorf("after %v it still does not serve. It must be able to call half of the exits. Its log ends with %q", serviceWait, s.lastWords(accountsUnit))
+		} else if !ctxtime.Sleep(ctx, time.Second/10) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// isHealthy asks from inside the server and sends no secret, so it takes any certificate.
+func (s *Server) isHealthy(ctx context.Context, api string) bool {
+	transport := &http.Transport{DialContext: s.inside.DialContext, DisableKeepAlives: true, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}
+	status := func(scheme string) int {
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, scheme+"://"+api+"/health", nil)
+		if err != nil {
+			return 0
+		}
+		response, err := (&http.Client{Transport: transport, Timeout: reachWait}).Do(request)
+		if err != nil {
+			return 0
+		}
+		response.Body.Close()
+		return response.StatusCode
+	}
+	plain := status("http")
+	return plain == http.StatusOK || plain == http.StatusBadRequest && status("https") == http.StatusOK
+}
+
 // AccountsKey returns the server's delegated key, which it keeps in the kit dir. It makes a new one in place of one that is
-// revoked, is soon to expire, or knows no exit in service. It then returns the names of those that should be revoked.
-func (s *Server) AccountsKey(a *authority.Authority, dir string) (key []byte, replaced []string, err error) {
-	prefix := fmt.Sprintf("server-%08x", crc32.ChecksumIEEE(s.Addr.AsSlice()))
-	path := filepath.Join(dir, prefix+".key")
-	keys, err := a.Accesses(entry.Keys)
+// revoked, is soon to expire, or knows no exit in service. It also returns all of the server's other keys, revoked or not.
+func (s *Server) AccountsKey(a *authority.Authority, dir string) (key []byte, others []authority.Access, err error) {
+	path := filepath.Join(dir, s.record.ID+".key")
+	all, err := a.Accesses(entry.Keys)
 	if err != nil {
 		return nil, nil, err
 	}
-	if old, err := authority.OpenServiceKey(path); err != nil || !isSound(old, a, keys) {
-		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, nil, err
-		}
-		name := prefix
-		for i := 2; slices.ContainsFunc(keys, func(k authority.Access) bool { return k.Name == name }); i++ {
-			if slices.ContainsFunc(keys, func(k authority.Access) bool { return k.Name == name && !k.Revoked }) {
-				replaced = append(replaced, name)
-			}
-			name = fmt.Sprint(prefix, "-", i)
-		}
-		if err := statefile.MakeDir(dir); err != nil {
-			return nil, nil, err
-		}
-		if err := a.NewServiceKey(name, time.Now().Add(keyLife), path); err != nil {
-			return nil, nil, err
-		}
-		a.HandBack(path)
+	if others, err = s.record.keys(a); err != nil {
+		return nil, nil, err
+	}
+	if old, err := authority.OpenServiceKey(path); err == nil && isSound(old, a, all) {
+		others = slices.DeleteFunc(others, func(k authority.Access) bool { return k.ID == uint64(old.Registrar.DB().Grant.Number) })
+	} else if err := s.newKey(a, all, path); err != nil {
+		return nil, nil, err
 	}
 	key, err = os.ReadFile(path)
-	return key, replaced, err
+	return key, others, err
+}
+
+func (s *Server) newKey(a *authority.Authority, earlier []authority.Access, path string) error {
+	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	name := s.record.ID
+	for i := 2; slices.ContainsFunc(earlier, func(k authority.Access) bool { return k.Name == name }); i++ {
+		name = fmt.Sprint(s.record.ID, "-", i)
+	}
+	if err := statefile.MakeDir(filepath.Dir(path)); err != nil {
+		return err
+	}
+	defer a.HandBack(path)
+	return a.NewServiceKey(name, time.Now().Add(keyLife), path)
 }
 
 func isSound(key *authority.Mandate, a *authority.Authority, keys []authority.Access) bool {
@@ -225,6 +250,9 @@ func isSound(key *authority.Mandate, a *authority.Authority, keys []authority.Ac
 
 // Admit lets a server with no nodes through every exit's firewall, and writes a kit to dir.
 func (s *Server) Admit(a *authority.Authority, dir string) (warnings []string, err error) {
+	if err := s.checkCallsAnExit(a); err != nil {
+		return nil, err
+	}
 	ranges := kit.Operators(a)
 	if len(ranges) == 0 {
 		return nil, nil // the exits admit everybody

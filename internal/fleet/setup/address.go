@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
 )
 
@@ -60,8 +61,8 @@ func (f facts) publicAddrs(host string, named []netip.Addr) (addrs []netip.Addr)
 	return addrs
 }
 
-// KeepChoice has a server that runs nodes stay at their address, though a new server would be given another.
-func (s *Server) KeepChoice(a *authority.Authority) {
+// keepChoice has a server that runs nodes stay at their address, though a new server would be given another.
+func (s *Server) keepChoice(a *authority.Authority) {
 	for _, ip := range s.choices {
 		runsThere := func(n *authority.Node) bool { return n.Addr.Addr() == ip && s.facts.has("node", n.Name) }
 		if slices.ContainsFunc(a.InService(), runsThere) {
@@ -69,4 +70,54 @@ func (s *Server) KeepChoice(a *authority.Authority) {
 			return
 		}
 	}
+}
+
+// hasFamilyOf reports whether the server can send to an address.
+func (s *Server) hasFamilyOf(to netip.Addr) bool {
+	own := []netip.Addr{s.Addr}
+	for i := range s.facts["address"] {
+		if ip := s.facts.addrAt("address", i); isPublic(ip) {
+			own = append(own, ip)
+		}
+	}
+	for i := range s.facts["source"] {
+		if ip := s.facts.addrAt("source", i); ip.IsGlobalUnicast() {
+			own = append(own, ip)
+		}
+	}
+	return includesFamilyOf(own, to)
+}
+
+func includesFamilyOf(addrs []netip.Addr, ip netip.Addr) bool {
+	return slices.ContainsFunc(addrs, func(own netip.Addr) bool { return own.Is4() == ip.Is4() })
+}
+
+func familyOf(ip netip.Addr) string {
+	if ip.Is4() {
+		return "IPv4"
+	}
+	return "IPv6"
+}
+
+// checkCallsAnExit is for a new relay or accounts service.
+func (s *Server) checkCallsAnExit(a *authority.Authority) error {
+	exits := a.ExitRecords()
+	if len(exits) == 0 || slices.ContainsFunc(exits, func(r *fleet.Record) bool { return s.hasFamilyOf(r.Exit.Addr.Addr()) }) {
+		return nil
+	}
+	return fmt.Errorf("the server has no %s, and so could call none of the network's exits", familyOf(exits[0].Exit.Addr.Addr()))
+}
+
+// checkJoinsExits is for new exits. They must call all the others, and every node must call them.
+func (s *Server) checkJoinsExits(a *authority.Authority) error {
+	for _, n := range a.InService() {
+		if n.Role == fleet.RoleExit && !s.hasFamilyOf(n.Addr.Addr()) {
+			return fmt.Errorf("the server has no %s, so exits there could not call %s, nor reach the sites that it does", familyOf(n.Addr.Addr()), n.Name)
+		}
+		if known := n.MachineAddrs(); len(known) > 0 && !includesFamilyOf(known, s.ExitAddr) {
+			return fmt.Errorf("%s is not known to have %s, and so could not call exits at %s. Give this server's %s address with --addr, "+
+				`or name that node's other address with "larchway node set --machine"`, n.Name, familyOf(s.ExitAddr), s.ExitAddr, familyOf(known[0]))
+		}
+	}
+	return nil
 }

@@ -2,20 +2,18 @@ package setup
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"net/netip"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"time"
 
 	"golang.org/x/net/proxy"
 
-	"larchway.example/larchway/internal/base/statefile"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/fleet/directory"
@@ -26,44 +24,11 @@ import (
 // address has changed, commands call them through a server's sshd. See journal/a-new-home-address.md.
 
 const (
-	loginsFile, loginsVersion = "logins.json", 1
 	// directWait is how long the exits have to accept a connection. It allows for one lost SYN.
 	directWait = 1500 * time.Millisecond
 	// mostLogins bounds the wait of a command whose computer is offline.
 	mostLogins = 3
 )
-
-// A savedLogin is how setup has logged in to a server. It has no secret.
-type savedLogin struct {
-	Destination string
-	Identity    string `json:",omitempty"`
-}
-
-// loadLogins returns them by the address of the server's exits.
-func loadLogins(dir string) (map[netip.Addr]savedLogin, error) {
-	logins := map[netip.Addr]savedLogin{}
-	err := statefile.Load(filepath.Join(dir, loginsFile), loginsVersion, &logins)
-	if errors.Is(err, fs.ErrNotExist) {
-		err = nil
-	}
-	return logins, err
-}
-
-// SaveLogin notes in the kit dir how the server was reached.
-func (s *Server) SaveLogin(a *authority.Authority, dir string) (err error) {
-	login := savedLogin{Destination: s.Target.Destination}
-	if s.Target.Identity != "" {
-		login.Identity, err = filepath.Abs(s.Target.Identity)
-		if err != nil {
-			return err
-		}
-	}
-	logins, _ := loadLogins(dir) // a damaged file is replaced
-	logins[s.ExitAddr] = login
-	path := filepath.Join(dir, loginsFile)
-	defer a.HandBack(path)
-	return statefile.Save(path, loginsVersion, logins)
-}
 
 // A Detour is what a command needs to reach exits that may shut it out. The zero value is none.
 type Detour struct {
@@ -71,20 +36,29 @@ type Detour struct {
 	servers      []Target
 }
 
-// FindDetour uses only the servers of exits in service. A retired one may be in other hands, and must not learn the operator's address.
-func FindDetour(a *authority.Authority, dir string) (d Detour, _ error) {
-	logins, err := loadLogins(dir)
-	for _, n := range a.InService() {
-		if n.Role != fleet.RoleExit {
-			continue
-		}
-		d.controlPorts = append(d.controlPorts, fleet.DirectoryAddr(n.Addr))
-		if login, known := logins[n.Addr.Addr()]; known && firewall.Operators(n.Settings) != nil {
-			d.servers = append(d.servers, Target{Destination: login.Destination, Identity: login.Identity})
-			delete(logins, n.Addr.Addr())
+// FindDetour uses only the servers of exits in service, and none of which a node is seized, or is named as about to be.
+// Those may be in other hands, and must learn neither the operator's address nor a password.
+func FindDetour(a *authority.Authority, dir, seizing string) (d Detour, _ error) {
+	for _, r := range a.ExitRecords() {
+		d.controlPorts = append(d.controlPorts, fleet.DirectoryAddr(r.Exit.Addr))
+	}
+	b, err := openBook(a, dir)
+	if err != nil {
+		return d, err
+	}
+	b = slices.DeleteFunc(b, func(r *Record) bool { return r.Login == savedLogin{} || len(r.Nodes) == 0 })
+	slices.SortFunc(b, func(x, y *Record) int { return cmp.Compare(x.Nodes[0], y.Nodes[0]) })
+	shutsOut := func(n *authority.Node) bool {
+		return n.Role == fleet.RoleExit && isInService(n) && firewall.Operators(n.Settings) != nil
+	}
+	for _, r := range b {
+		nodes := r.nodes(a)
+		isSeized := len(r.seizedNodes(a)) > 0 || slices.ContainsFunc(nodes, func(n *authority.Node) bool { return n.Name == seizing })
+		if !isSeized && slices.ContainsFunc(nodes, shutsOut) {
+			d.servers = append(d.servers, Target{Destination: r.Login.Destination, Identity: r.Login.Identity})
 		}
 	}
-	return d, err
+	return d, nil
 }
 
 // TakeIfNeeded returns a context in which the exits are called through ssh, if none accepts a direct connection and

@@ -16,14 +16,15 @@ import (
 
 // ChooseExitAddr sets ExitAddr. wanted may be zero, and counts only until the server has a node.
 func (s *Server) ChooseExitAddr(ctx context.Context, a *authority.Authority, wanted netip.Addr) error {
-	nodes := a.InService()
-	if i := slices.IndexFunc(nodes, s.isExitAtSecondAddr); i >= 0 {
-		s.ExitAddr = nodes[i].Addr.Addr()
-		return nil
-	}
 	s.ExitAddr = s.Addr
-	if hasNodeAt(a, s.Addr) {
-		return nil
+	here, err := s.Nodes(a)
+	for _, n := range here {
+		if n.Role == fleet.RoleExit {
+			s.ExitAddr, s.exitAddrs = n.Addr.Addr(), append(s.exitAddrs, n.Addr.Addr())
+		}
+	}
+	if err != nil || len(here) > 0 {
+		return err
 	}
 	seconds := s.secondAddrs(a)
 	switch {
@@ -37,12 +38,6 @@ func (s *Server) ChooseExitAddr(ctx context.Context, a *authority.Authority, wan
 		return fmt.Errorf("--exit-addr: %s and the relay's %s must both be public IPv4 addresses on the server's interfaces, which no other node has", wanted, s.Addr)
 	}
 	return nil
-}
-
-// isExitAtSecondAddr reports whether n is an exit that was given another address of this server than Addr.
-func (s *Server) isExitAtSecondAddr(n *authority.Node) bool {
-	addedHere := n.Role == fleet.RoleExit && len(n.Machine) > 0 && n.Machine[0] == s.Addr
-	return addedHere && s.facts.has("address", n.Addr.Addr().String())
 }
 
 // secondAddrs returns the server's further public IPv4 addresses that no node has. Those of

@@ -17,6 +17,8 @@ type Hop struct {
 	Inner []*authority.Node
 	Ports []string // at which users reach those
 	UDP   bool     // one of them offers quic
+
+	others []*authority.Node // the inner relays of other hops
 }
 
 // FindHop returns the hop with a name, if the network has its relays.
@@ -25,6 +27,9 @@ func FindHop(a *authority.Authority, name string) (h Hop, err error) {
 	for _, n := range a.InService() {
 		hasGate = hasGate || n.Pool == fleet.GatePool(name)
 		if n.Hop != name {
+			if n.IsInner() {
+				h.others = append(h.others, n)
+			}
 			continue
 		}
 		h.Inner, h.UDP = append(h.Inner, n), h.UDP || n.HopUDP
@@ -50,6 +55,16 @@ func (s *Server) CheckHop(h Hop) error {
 	}
 	if s.HasAccounts() {
 		return errors.New("the server has had the accounts service, whose key names the exits. A hop needs a server of its own")
+	}
+	if left := s.facts["state"]; left != nil {
+		return fmt.Errorf("the server has had nodes or the accounts service, and %s may still name the exits. Reinstall it, or give the hop another server", strings.Join(left, " and "))
+	}
+	for _, n := range h.others {
+		for _, addr := range n.HopAddrs {
+			if s.Owns(addr.Addr()) && s.facts.has("hop-port", strconv.Itoa(int(addr.Port()))) {
+				return fmt.Errorf("the server runs the hop %q, and has room for only one. Give this hop a server of its own, or put its inner relay behind that hop", n.Hop)
+			}
+		}
 	}
 	for _, port := range h.Ports {
 		if s.facts.has("port", port) {

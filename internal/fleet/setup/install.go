@@ -112,20 +112,44 @@ func (s *Server) keepAddress() error {
 const alone = "exec 9</etc/larchway; flock 9\n"
 
 // Start brings the nodes' files up to date, and starts those that do not run.
-func (s *Server) Start(nodes []Node) error {
-	_, err := s.run("mkdir -p -m 700 /etc/larchway")
+// It returns the names of those that keep their files, since the server's program is too old for new ones.
+func (s *Server) Start(nodes []Node) (kept []string, err error) {
+	_, err = s.run("mkdir -p -m 700 /etc/larchway")
 	if err == nil && !s.facts.has("address", s.Addr.String()) {
 		err = s.keepAddress()
 	}
+	if err != nil {
+		return nil, err
+	}
 	for _, n := range nodes {
 		file := "/etc/larchway/" + n.Name + ".toml.new"
-		if err == nil {
-			err = s.put(file+staged, "600", n.file)
+		if err := s.put(file+staged, "600", n.file); err != nil {
+			return kept, err
 		}
-		if err == nil {
-			_, err = s.run(alone + fmt.Sprintf("mv %s %s\n", file+staged, file) + n.script)
+		place := fmt.Sprintf("mv %s %s\n", file+staged, file)
+		if fault := s.tryFile(n, file+staged); fault != nil && !s.facts.has("node", n.Name) {
+			return kept, fmt.Errorf("the server's program cannot read the file of %s, so run this with --upgrade: %w", n.Name, fault)
+		} else if fault != nil {
+			kept, place = append(kept, n.Name), fmt.Sprintf("rm -f %s %s\n", file+staged, file)
+		}
+		if _, err := s.run(alone + place + n.script); err != nil {
+			return kept, err
 		}
 	}
+	return kept, nil
+}
+
+// tryFileScript has the installed program read a copy of a node's file that ends with a key which no
+// release knows. So the node never starts, and the program names that key only if it knows all the others.
+const tryFileScript = `umask 077; trial=$(mktemp -d); trap 'rm -rf "$trial"' EXIT
+{ cat "$file"; echo zz-end-of-trial = 1; } >"$trial/node.toml"
+said=$(/usr/bin/larchway "$role" --config "$trial/node.toml" --state "$trial/state" 2>&1) || true
+case $said in *zz-end-of-trial*) ;; *'unknown key'* | *'reads version'*) echo "$said" | sed 's/.*node.toml[:0-9 ]*//; s/;.*//'; exit 1 ;; esac
+`
+
+// tryFile returns why the installed program would refuse a node's file, which is at path on the server.
+func (s *Server) tryFile(n Node, path string) error {
+	_, err := s.run(fmt.Sprintf("file=%s role=%s\n", path, n.Role) + tryFileScript)
 	return err
 }
 
@@ -161,8 +185,10 @@ func (s *Server) Restart(n Node) error {
 }
 
 // LastWords returns the end of a node's log.
-func (s *Server) LastWords(n Node) string {
-	text, _ := s.run("journalctl --quiet --no-pager --output cat --lines 5 --unit " + n.unit())
+func (s *Server) LastWords(n Node) string { return s.lastWords(n.unit()) }
+
+func (s *Server) lastWords(unit string) string {
+	text, _ := s.run("journalctl --quiet --no-pager --output cat --lines 5 --unit " + unit)
 	return text
 }
 

@@ -3,7 +3,6 @@ package setup
 import (
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"math/rand/v2"
 	"net/netip"
 	"os"
@@ -24,6 +23,8 @@ type Wishes struct {
 	Port      uint16 // the relay's
 	RelayOnly bool
 	Domain    Domain
+	// NamesRelay says that the operator has given a port or a domain, and so wants a relay.
+	NamesRelay bool
 }
 
 // A Node is one that is ready to be started on its server.
@@ -69,14 +70,14 @@ func (s *Server) Nodes(a *authority.Authority) (here []*authority.Node, err erro
 		return nil, errors.New("the server has nodes of another network, or ones that were installed by hand. " +
 			"Give their network's folder with --net, or stop them and empty /etc/larchway")
 	}
-	atAddr := func(n *authority.Node) bool { return n.Addr.Addr() == s.Addr || s.isExitAtSecondAddr(n) }
-	rightAddr := slices.ContainsFunc(a.InService(), atAddr)
+	// An address that the operator gives must be one by which the server is known.
+	isKnownHere := s.record.Addr == s.Addr || slices.ContainsFunc(a.InService(), func(n *authority.Node) bool { return slices.Contains(n.MachineAddrs(), s.Addr) })
 	for _, n := range a.InService() {
-		// It may have been moved to another of the machine's addresses.
-		beside := rightAddr && s.facts.has("node", n.Name) && s.facts.has("address", n.Addr.Addr().String())
-		if onMachine := slices.Contains(n.MachineAddrs(), s.Addr); atAddr(n) || beside || onMachine && n.Role == fleet.RoleRelay {
+		hasFile, onMachine := s.facts.has("node", n.Name), slices.Contains(n.MachineAddrs(), s.Addr)
+		isAtOtherAddr := isKnownHere && s.facts.has("address", n.Addr.Addr().String()) && (hasFile || onMachine || s.record.has(n))
+		if n.Addr.Addr() == s.Addr || isAtOtherAddr || onMachine && n.Role == fleet.RoleRelay {
 			here = append(here, n)
-		} else if onMachine || s.facts.has("node", n.Name) {
+		} else if onMachine || hasFile {
 			return nil, fmt.Errorf("the server runs %s at %s, and not at %s. If it still has that address, give it with --addr. "+
 				`If not, end each of its nodes with "larchway node retire", and run this again`, n.Name, n.Addr.Addr(), s.Addr)
 		}
@@ -84,15 +85,54 @@ func (s *Server) Nodes(a *authority.Authority) (here []*authority.Node, err erro
 	return here, nil
 }
 
-// lacks returns the roles of the nodes that are still to be added. The relay comes last, so a server that has one is complete.
-func (w Wishes) lacks(here []*authority.Node) []fleet.Role {
+// lacks returns the roles of the nodes that are still to be added. The relay comes last, so a
+// server that has had one since its exits were added is complete. It gets another only on request.
+func (s *Server) lacks(a *authority.Authority, w Wishes, here []*authority.Node) []fleet.Role {
+	isRelay := func(n *authority.Node) bool { return n.Role == fleet.RoleRelay }
+	wasComplete := len(here) > 0 && slices.ContainsFunc(s.record.nodes(a), func(n *authority.Node) bool { return isRelay(n) && n.ID > here[0].ID })
 	switch {
-	case slices.ContainsFunc(here, func(n *authority.Node) bool { return n.Role == fleet.RoleRelay }):
+	case slices.ContainsFunc(here, isRelay):
 		return nil
-	case w.RelayOnly:
+	case w.RelayOnly, wasComplete && w.NamesRelay:
 		return []fleet.Role{fleet.RoleRelay}
+	case wasComplete:
+		return nil
 	}
 	return []fleet.Role{fleet.RoleExit, fleet.RoleExit, fleet.RoleRelay}[min(len(here), 2):]
+}
+
+// HasLostAllNodes reports whether the server has had nodes, and all are retired.
+func (s *Server) HasLostAllNodes(a *authority.Authority) bool {
+	return s.HasNodes() && len(s.record.Nodes) > 0 && !slices.ContainsFunc(s.record.nodes(a), isInService)
+}
+
+// checkRoom returns why the server cannot have the nodes that it lacks, of which the last is a relay.
+func (s *Server) checkRoom(a *authority.Authority, w Wishes, lacks []fleet.Role) error {
+	port := strconv.Itoa(int(w.Port))
+	switch v := s.record.Service; {
+	case w.RelayOnly && len(a.ExitRecords()) == 0:
+		return errors.New("a network's first server needs exits, so leave out --relay-only")
+	case v != nil && v.At.Port() == w.Port && (v.Everywhere || v.At.Addr() == s.Addr):
+		return fmt.Errorf("the short addresses have port %d of the server: choose another with --port", w.Port)
+	case s.facts.has("port", port), s.facts.has("own-port", port) && !s.HasNodes() && v == nil:
+		return fmt.Errorf("another program on the server has port %d: stop it, or choose another with --port", w.Port)
+	case lacks[0] == fleet.RoleExit:
+		return s.checkJoinsExits(a)
+	}
+	return s.checkCallsAnExit(a)
+}
+
+// listenBehindNAT is for a node that was added by hand. It would bind the public address, at which nothing arrives.
+func (s *Server) listenBehindNAT(a *authority.Authority, n *authority.Node, dir string) error {
+	isDeaf := s.behindNAT() && n.Addr.Addr() == s.Addr && !n.Settings.Listen.IsValid()
+	if !isDeaf || n.Seed == nil || n.Unsure {
+		return nil
+	}
+	_, err := a.ChangeNode(n.Name, kit.NodeFile(dir, n.Name), func(spec *authority.NodeSpec, _ *fleet.State) error {
+		spec.Settings.Listen, spec.Given = everywhere(n.Addr), []string{"listen"}
+		return nil
+	})
+	return err
 }
 
 // Sign adds the nodes that the server lacks, lets this computer through every exit's
@@ -106,13 +146,19 @@ func (s *Server) Sign(a *authority.Authority, w Wishes, dir string) (nodes []Nod
 	if err != nil {
 		return nil, nil, err
 	}
-	lacks, operators := w.lacks(here), s.operators(a)
-	switch {
-	case lacks == nil:
-	case w.RelayOnly && len(a.ExitRecords()) == 0:
-		return nil, nil, errors.New("a network's first server needs exits, so leave out --relay-only")
-	case s.facts.has("port", strconv.Itoa(int(w.Port))):
-		return nil, nil, fmt.Errorf("another program on the server has port %d: stop it, or choose another with --port", w.Port)
+	lacks, operators := s.lacks(a, w, here), s.operators(a)
+	if lacks != nil {
+		if err := s.checkRoom(a, w, lacks); err != nil {
+			return nil, nil, err
+		}
+	}
+	if err := s.recordNodes(a, here, dir); err != nil {
+		return nil, nil, err
+	}
+	for _, n := range here {
+		if err := s.listenBehindNAT(a, n, dir); err != nil {
+			return nil, nil, err
+		}
 	}
 	for _, role := range lacks {
 		spec := s.newNode(a, role, w.Port, operators)
@@ -124,13 +170,25 @@ func (s *Server) Sign(a *authority.Authority, w Wishes, dir string) (nodes []Nod
 	if warnings, err = kit.Write(dir, a, operators); err != nil {
 		return nil, nil, err
 	}
-	here, err = s.Nodes(a)
+	if here, err = s.Nodes(a); err == nil {
+		err = s.recordNodes(a, here, dir)
+	}
 	for _, n := range here {
 		file, readErr := os.ReadFile(kit.NodeFile(dir, n.Name))
 		err = errors.Join(err, kit.CheckName(n.Name), readErr)
 		nodes = append(nodes, Node{n, file, kit.StartScript(a, n)})
 	}
 	return nodes, append(ofDomain, warnings...), err
+}
+
+// recordNodes saves the record with the nodes that are here, and without those that have moved to other servers.
+func (s *Server) recordNodes(a *authority.Authority, here []*authority.Node, dir string) error {
+	retired := slices.DeleteFunc(s.record.nodes(a), isInService)
+	s.record.Nodes = nil
+	for _, n := range slices.Concat(retired, here) {
+		s.record.claim(n.ID)
+	}
+	return s.saveRecord(a, dir)
 }
 
 // operators returns the ranges from which exits are to admit the operator, or nil if they are to stay as they are.
@@ -158,7 +216,7 @@ func (s *Server) newNode(a *authority.Authority, role fleet.Role, port uint16, o
 	addr := s.Addr
 	if role == fleet.RoleExit {
 		addr = s.ExitAddr
-		port, spec.Zone = s.exitPort(a), fmt.Sprintf("server-%08x", crc32.ChecksumIEEE(s.Addr.AsSlice()))
+		port, spec.Zone = s.exitPort(a), s.record.ID
 		spec.Settings.Memory = max(nodefile.MinMemory, min(spec.Settings.Memory, s.memory()/4>>20<<20))
 		if operators != nil {
 			spec.Settings.Firewall, spec.Settings.OperatorFrom = true, *operators
@@ -170,7 +228,7 @@ func (s *Server) newNode(a *authority.Authority, role fleet.Role, port uint16, o
 		spec.Machine = append([]netip.Addr{s.Addr}, others...)
 	}
 	if s.behindNAT() {
-		spec.Settings.Listen = netip.AddrPortFrom(netip.PrefixFrom(s.Addr, 0).Masked().Addr(), port)
+		spec.Settings.Listen = everywhere(spec.Addr)
 	}
 	return spec
 }
@@ -179,7 +237,7 @@ func (s *Server) newNode(a *authority.Authority, role fleet.Role, port uint16, o
 // the same silent ports on every server would be a mark to scan for.
 func (s *Server) exitPort(a *authority.Authority) uint16 {
 	taken := func(port int) bool {
-		return s.facts.has("port", strconv.Itoa(port)) || slices.ContainsFunc(a.Nodes(), func(n *authority.Node) bool {
+		return s.facts.has("port", strconv.Itoa(port)) || s.facts.has("own-port", strconv.Itoa(port)) || slices.ContainsFunc(a.Nodes(), func(n *authority.Node) bool {
 			first := int(n.Addr.Port())
 			return n.Addr.Addr() == s.ExitAddr && first <= port && port <= first+2
 		})

@@ -11,6 +11,8 @@ import (
 	"strconv"
 	"strings"
 
+	"golang.org/x/net/proxy"
+
 	"larchway.example/larchway/internal/fleet/directory"
 )
 
@@ -24,13 +26,17 @@ echo processor $(uname -m)
 sed -n 's/^MemTotal: *\([0-9]*\).*/memory \1/p' /proc/meminfo
 ip -o addr | sed -n 's/^[0-9]*: \([^ ]*\) *inet6* \([^ /]*\).*/address \2\n\1-address \2/p'
 for far in 192.0.2.1 2001:db8::1; do ip route get $far 2>/dev/null | sed -n 's/.* src \([^ ]*\).*/source \1/p'; done
-ss -Hlntup | while read -r _ _ _ _ addr rest; do case $rest in *'"larchway"'*) echo own-port "${addr##*:}" ;; *) echo port "${addr##*:}" ;; esac; done
+ss -Hlntup | while read -r _ _ _ _ addr rest; do case $rest in *'"larchway"'*) echo own-port "${addr##*:}"; echo own-socket "$addr" ;; *) echo port "${addr##*:}" ;; esac; done
 [ ! -e /usr/bin/larchway ] || echo program $(sha256sum </usr/bin/larchway)
 for file in /etc/larchway/*.toml; do [ ! -e "$file" ] || echo node "$(basename "$file" .toml)"; done
 for file in /usr/lib/systemd/system/larchway-*; do echo unit "${file##*/}"; done
 for file in /etc/larchway/kit-*; do [ ! -e "$file" ] || echo network "${file##*-}"; done
+for state in /var/lib/larchway-* /var/lib/private/larchway-*; do case ${state##*/} in *-accounts | *-exit?* | *-relay?*) [ -z "$(ls -A "$state/" 2>/dev/null)" ] || echo state "$state" ;; esac; done
 [ ! -e /etc/larchway/hop.invite ] || echo hop yes
-[ ! -e /etc/larchway/accounts.env ] || sed -n -e 's/^#.* for network /accounts /p' -e 's/^API_FLAGS=.*--listen[ =]\([^ "]*\).*/accounts-api \1/p' /etc/larchway/accounts.env
+[ ! -e /etc/larchway/hop.env ] || sed -n '/^PORTS=/{s/[=,"]/ /g;s/^PORTS/hop-port/p}' /etc/larchway/hop.env
+[ ! -e /etc/larchway/accounts.key ] || echo accounts-key $(sha256sum </etc/larchway/accounts.key)
+[ ! -e /etc/larchway/accounts.env ] || sed -n -e 's/^#.* for network /accounts /p' -e 's/^API_FLAGS=.*--listen[ =]\([^ "]*\).*/accounts-api \1/p' \
+	-e '/^PAGES_FLAGS=/{s/"//g;s/^PAGES_FLAGS=/pages-flags /p}' /etc/larchway/accounts.env
 `
 
 // facts holds the values that followed each first word in a text.
@@ -70,6 +76,10 @@ type Server struct {
 
 	*login
 	facts facts
+	// record is set by Recognise.
+	record *Record
+	// exitAddrs are those of the exits that it has already.
+	exitAddrs []netip.Addr
 	// indirect says that ssh goes through a proxy. This computer must then not be seen to call the server.
 	indirect bool
 	// operator is where this computer's calls come from, as the server sees them.
@@ -135,10 +145,22 @@ func (s *Server) memory() int64 {
 // WithLogin returns a context in which the operator calls this server's exits through the login, if
 // sshd allows that. No firewall is then in the way, not even theirs after the operator's address has changed.
 func (s *Server) WithLogin(ctx context.Context) context.Context {
-	if reach(ctx, s.inside, net.JoinHostPort(s.facts.at("connection", 2), s.facts.at("connection", 3))) != nil {
+	if !s.forwards(ctx) {
 		return ctx
 	}
-	return directory.WithDialer(ctx, s.ExitAddr, s.inside)
+	return s.callingExits(ctx, s.inside)
+}
+
+// forwards reports whether sshd lets the login make connections.
+func (s *Server) forwards(ctx context.Context) bool {
+	return reach(ctx, s.inside, net.JoinHostPort(s.facts.at("connection", 2), s.facts.at("connection", 3))) == nil
+}
+
+func (s *Server) callingExits(ctx context.Context, through proxy.ContextDialer) context.Context {
+	for _, ip := range append(s.exitAddrs, s.ExitAddr) {
+		ctx = directory.WithDialer(ctx, ip, through)
+	}
+	return ctx
 }
 
 // FromOutside undoes WithLogin, unless ssh goes through a proxy. A NAT may keep a server from calling its own public address.
@@ -146,7 +168,7 @@ func (s *Server) FromOutside(ctx context.Context) context.Context {
 	if s.indirect {
 		return ctx
 	}
-	return directory.WithDialer(ctx, s.ExitAddr, nil)
+	return s.callingExits(ctx, nil)
 }
 
 // IsProxied reports whether this computer must not be seen to call the server.
