@@ -108,7 +108,7 @@ func stateCommand(cmd *cobra.Command, wanted func() fleet.State) *cobra.Command 
 		relaysListen = c.missed[*name] == nil && isExitWithRelays(cmd, *name)
 		return handOverUse(cmd, *name)
 	}
-	run := publishingAfter(cmd, saveUse, func(cmd *cobra.Command, a *authority.Authority) error {
+	publishingAfter(cmd, saveUse, func(cmd *cobra.Command, a *authority.Authority) error {
 		written, answered := writesMirror(a), len(a.NameServers()) > 0
 		change := func() error { return a.SetState(*name, wanted()) }
 		if seized, _ := cmd.Flags().GetBool("seized"); seized { // only "node retire" has the flag
@@ -129,16 +129,14 @@ func stateCommand(cmd *cobra.Command, wanted func() fleet.State) *cobra.Command 
 			warnOfUnservedZone(cmd, a)
 		}
 		return nil
-	}).RunE
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		err := run(cmd, args)
+	})
+	return then(cmd, func(cmd *cobra.Command, err error) error {
 		if err == nil && relaysListen {
 			// A relay may know no other exit yet, and the operator may stop this one next.
 			ctxtime.Sleep(cmd.Context(), directory.NewsTime)
 		}
 		return err
-	}
-	return cmd
+	})
 }
 
 // isExitWithRelays reports whether a node is an exit, in a network where some relay runs.

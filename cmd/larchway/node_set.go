@@ -61,9 +61,7 @@ not drain it. A network's only exit cannot be told, and its relays need new file
 		"after a restore from a backup: use the settings in the folder or at --out, though the node's own may be later")
 	addNodeFlags(cmd.Flags())
 	requireFlags(cmd, "name")
-	run := publishingAfter(cmd, s.vacate, s.change).RunE
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		err := run(cmd, args)
+	return then(publishingAfter(cmd, s.vacate, s.change), func(cmd *cobra.Command, err error) error {
 		if err != nil && s.vacated {
 			return errors.Join(err, s.reoccupy(cmd))
 		}
@@ -72,8 +70,7 @@ not drain it. A network's only exit cannot be told, and its relays need new file
 			ctxtime.Sleep(cmd.Context(), directory.NewsTime)
 		}
 		return err
-	}
-	return cmd
+	})
 }
 
 // A nodePlan is a node as the folder has it, its settings with the edits in its file, and the flags for both.

@@ -59,6 +59,7 @@ A flag that is left out keeps its value, and an empty one clears it.`,
 			host.Pin = a.PagesSeed().Pin()
 		}
 		setIf(f.Changed("url"), &p.Host, host)
+		setIf(f.Changed("url"), &p.Withheld, "")
 		setIf(f.Changed("support"), &p.Support, contactURL(*support))
 		setIf(f.Changed("renew"), &p.Renew, contactURL(*renew))
 		setIf(f.Changed("download"), &p.Downloads, parseDownloads(*downloads))
@@ -165,6 +166,9 @@ func pagesAddressCommand() *cobra.Command {
 		address := a.Address(users[0].Account)
 		if address == "" {
 			return errors.New(`the network has no host for short addresses: name one with "larchway pages set --url"`)
+		}
+		if a.Pages().IsWithheld() {
+			fmt.Fprintln(cmd.ErrOrStderr(), "Its certificate is self-signed. Paste it into a client, and open it in a browser only through the tunnel, or whoever is on the path can take the account.")
 		}
 		_, err = fmt.Fprintln(cmd.OutOrStdout(), address)
 		return err

@@ -168,12 +168,14 @@ func (r *setupRun) reportPages(cmd *cobra.Command, invited bool) error {
 			return nil
 		}
 		fmt.Fprintf(w, "\nShort addresses are served at %s.\n", host.URL)
-		if users, err := a.FindUsers(r.account); invited && err == nil {
+		if a.Pages().IsWithheld() {
+			fmt.Fprintln(w, "Clients use them to find new relays. Users are given long links, since whoever posed as this server to a browser could take the account.")
+		} else if users, err := a.FindUsers(r.account); invited && err == nil {
 			fmt.Fprintf(w, "That of %q, for a browser or a client, is %s\n", r.account, a.Address(users[0].Account))
 		}
 		r.reportAccounts(cmd, host)
 		if host.Pin == a.PagesSeed().Pin() {
-			fmt.Fprintln(w, "Browsers will warn of their self-signed certificate. To end that, give --pages-url a name that leads to a CDN, or to port 443 of a server with --accounts-only.")
+			fmt.Fprintln(w, "Their certificate is self-signed. To make them fit for browsers, give --pages-url a name that leads to a CDN, or to port 443 of a server with --accounts-only.")
 		}
 		if sharesRelay(a, host.Addr.Addr()) {
 			fmt.Fprintln(w, "They have no second host or CDN, so they are blocked together with the relay. "+secondHostAdvice)

@@ -60,7 +60,7 @@ func printInvite(cmd *cobra.Command, a *authority.Authority, invite *fleet.Invit
 	if err != nil {
 		return err
 	}
-	return json.NewEncoder(cmd.OutOrStdout()).Encode(describe(u).WithLink(invite, a.Address(u.Account)))
+	return json.NewEncoder(cmd.OutOrStdout()).Encode(describe(u).WithLink(invite, api.Offered(&a.Registrar, a.Address(u.Account))))
 }
 
 // Exits have glanceWait, and glanceWaitEach for each account, to say whose quota is spent.

@@ -19,6 +19,7 @@ func (x *Exit) followDenials(was denials) (rows denials) {
 		return rows
 	}
 	x.egress.SetDenied(deny.NewList(deny.Read(maps.All(rows))))
+	x.egress.SetPages(deny.ReadPages(maps.All(rows)))
 	x.update(func(s *live, now session.Time) {
 		for _, st := range s.sortedStreams() {
 			if tcp, ok := st.tcp.(*egress.TCP); ok && tcp.Denied() {

@@ -77,6 +77,7 @@ type Egress struct {
 	dials    *rate.Limiter // beyond each session's own
 	policy   atomic.Pointer[Policy]
 	denied   atomic.Pointer[deny.List]
+	pages    atomic.Pointer[[]netip.AddrPort]
 	domestic atomic.Pointer[domesticList]
 	own      atomic.Pointer[ownAddrs]
 	exits    atomic.Pointer[[]netip.Addr]

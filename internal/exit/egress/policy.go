@@ -60,7 +60,15 @@ func (e *Egress) Permits(to netip.AddrPort) bool {
 
 // permitsAsKnown saves a system call where nothing is about to be sent to the address.
 func (e *Egress) permitsAsKnown(to netip.AddrPort) bool {
-	return to.Port() != 0 && (to.Port() != smtpPort || e.policy.Load().AllowSMTP) && e.permitsHost(to.Addr()) && !e.denies(dest.FromAddrPort(to))
+	return to.Port() != 0 && (to.Port() != smtpPort || e.policy.Load().AllowSMTP) && (e.permitsHost(to.Addr()) || e.isPages(to)) && !e.denies(dest.FromAddrPort(to))
+}
+
+// SetPages names the ports of the accounts' pages, which clients may reach though they are on an exit's machine.
+func (e *Egress) SetPages(ports []netip.AddrPort) { e.pages.Store(&ports) }
+
+func (e *Egress) isPages(to netip.AddrPort) bool {
+	ports, ip := e.pages.Load(), to.Addr().Unmap()
+	return ports != nil && isPublic(ip) && slices.Contains(*ports, netip.AddrPortFrom(ip, to.Port()))
 }
 
 func (e *Egress) permitsHost(ip netip.Addr) bool {

@@ -1,6 +1,9 @@
 package authority
 
 import (
+	"net/netip"
+	"slices"
+
 	"larchway.example/larchway/internal/fleet/deny"
 	"larchway.example/larchway/internal/fleet/entry"
 	"larchway.example/larchway/internal/fleet/logdb"
@@ -29,4 +32,13 @@ func (a *Authority) SetDenials(rules map[deny.Rule]bool) error {
 		a.write(tx, entry.Denials, changes)
 		return nil
 	})
+}
+
+// openPages lets users reach the pages through the tunnel, if those are on a node's machine.
+func (a *Authority) openPages(tx *logdb.Tx, at netip.AddrPort) {
+	isThere := func(n *Node) bool { return slices.Contains(n.MachineAddrs(), at.Addr()) }
+	key := deny.PagesKey(at.Addr())
+	if old, _ := tx.Row(entry.Denials, key).Get(deny.Pages); string(old.Value) != at.String() && slices.ContainsFunc(a.InService(), isThere) {
+		a.setCell(tx, entry.Denials, key, deny.Pages, []byte(at.String()))
+	}
 }

@@ -30,6 +30,7 @@ var pagesSettings = []pagesSetting{
 	{"support", allPages + 2, func(p *Pages) any { return &p.Support }},
 	{"renew", allPages + 3, func(p *Pages) any { return &p.Renew }},
 	{"download", allPages + 4, func(p *Pages) any { return &p.Downloads }},
+	{"withheld", allPages + 5, func(p *Pages) any { return &p.Withheld }},
 }
 
 func pagesText(v any) []byte {

@@ -22,7 +22,13 @@ type Pages struct {
 	Support   string     `json:",omitempty"` // a URL, as are the next
 	Renew     string     `json:",omitempty"`
 	Downloads []Download `json:",omitempty"`
+	// Withheld is the URL of a self-signed host that setup has chosen by itself. While that is
+	// the host, users are given links and not addresses, which a browser would show to whoever poses as the server.
+	Withheld string `json:",omitempty"`
 }
+
+// IsWithheld reports whether the addresses serve only as the links' mirror.
+func (p Pages) IsWithheld() bool { return p.Host.URL != "" && p.Withheld == p.Host.URL }
 
 // A Download is an app that the operator offers.
 type Download struct{ Label, URL string }
@@ -80,6 +86,7 @@ func (a *Authority) SetPages(p Pages, given ...string) error {
 		return err
 	}
 	err := a.update(func(tx *logdb.Tx) error {
+		a.openPages(tx, p.Host.Addr)
 		return a.storePages(tx, p, given)
 	})
 	if err != nil {

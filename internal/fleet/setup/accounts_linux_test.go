@@ -29,9 +29,9 @@ func TestTheFirstServerServesAddressesOnADelegatedKey(t *testing.T) {
 	w := newWorld(t)
 	w.addServer(1, true)
 	link, said := w.setUp("ada@" + first)
-	address := addressIn(said)
-	if !strings.Contains(said, noSecondHost) || strings.Contains(said, "Warning") || address == "" {
-		t.Fatal("it finds fault, gives no address, or does not say that there is no second host")
+	address := w.address()
+	if !strings.Contains(said, noSecondHost) || strings.Contains(said, "Warning") || addressIn(said) != "" {
+		t.Fatal("it finds fault, offers a self-signed address, or does not say that there is no second host")
 	}
 	if page, _ := w.must("curl", "-ksS", "--noproxy", "*", address); !strings.Contains(page, link) {
 		t.Errorf("the page lacks the link:\n%s", page)
@@ -40,9 +40,15 @@ func TestTheFirstServerServesAddressesOnADelegatedKey(t *testing.T) {
 	w.fetch()
 
 	token := w.operate("accounts", "admin", "add", "--name", "bot")
-	sold := w.onServer(first, `curl -sS --noproxy "*" -H "Authorization: Bearer `+token+`" 127.0.0.1:8000/api/user -d "{\"username\": \"bob\"}"`)
-	if addressIn(sold) == "" || w.reaches(site, first+":8000") {
+	sell := func(name string) string {
+		return w.onServer(first, `curl -sS --noproxy "*" -H "Authorization: Bearer `+token+`" 127.0.0.1:8000/api/user -d "{\"username\": \"`+name+`\"}"`)
+	}
+	if sold := sell("bob"); !strings.Contains(sold, `"subscription_url":"larchway://`) || addressIn(sold) != "" || w.reaches(site, first+":8000") {
 		t.Errorf("the API is open to all, or answers %s", sold)
+	}
+	w.operate("pages", "set", "--url", first+":8443")
+	if sold := sell("eve"); addressIn(sold) == "" {
+		t.Errorf("once the operator has chosen the host, the API answers %s", sold)
 	}
 	advice := regexp.MustCompile(`panel, run "ssh (.*)", open (\S+) `).FindStringSubmatch(said)
 	if advice == nil {

@@ -1,12 +1,14 @@
 package setup_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"larchway.example/larchway/internal/base/statefile"
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/lab/testbed/bedtest"
 )
@@ -67,13 +69,13 @@ func TestCommandsOutlastAChangeOfTheOperatorsAddress(t *testing.T) {
 	}
 	for _, exit := range []string{"e1", "e2"} {
 		w.operate("node", "retire", "--name", exit, "--seized", "--offline")
-	}
-	if strings.Contains(w.statusSays(), "ssh to ada@"+first) {
-		t.Error("it logs in to a seized server")
+		if strings.Contains(w.statusSays(), "ssh to ada@"+first) {
+			t.Error("it logs in to a seized server")
+		}
 	}
 
-	testkit.Check(t, os.WriteFile(filepath.Join(w.folder, "larchway-net/servers/logins.json"), []byte("{"), 0o600))
-	if said := w.statusSays(); !strings.Contains(said, "logins.json") || !strings.Contains(said, "no exit answers") {
+	testkit.Check(t, os.WriteFile(filepath.Join(w.folder, "larchway-net/servers/servers.json"), []byte("{"), 0o600))
+	if said := w.statusSays(); !strings.Contains(said, "servers.json") || !strings.Contains(said, "no exit answers") {
 		t.Error("it does not name the damaged file")
 	}
 }
@@ -92,4 +94,37 @@ func TestAServerCanBeAddedFromANewAddress(t *testing.T) {
 			testkit.Eventually(t, "the exits to admit the new address", func() bool { return w.statusSays() == "" })
 		})
 	}
+}
+
+func TestTheDetourLastsAsLongAsItsCommand(t *testing.T) {
+	w := newWorld(t)
+	w.addServer(1, false)
+	w.addServer(2, false)
+	w.setUp("ada@" + first)
+	w.setUp("ada@" + second)
+	// The folder is as release 0.5 left it.
+	testkit.Check(t, os.Remove(w.inFolder("servers/servers.json")))
+	logins := map[string]map[string]string{first: {"Destination": "ada@" + first}, second: {"Destination": "ada@" + second}}
+	testkit.Check(t, statefile.Save(w.inFolder("servers/logins.json"), 1, logins))
+	w.moveHome()
+	w.operate("node", "drain", "--name", "e3", "--wait")
+	if _, said := w.must(bedtest.Binary(t), "node", "retire", w.inFolder(""), "--name", "e1", "--seized"); strings.Contains(said, "ssh to ada@"+first) || w.liveKeys() != nil {
+		t.Error("it logs in to the server that it calls seized, or leaves its key")
+	}
+}
+
+func TestTheDetourFollowsExitsToTheServersOtherAddress(t *testing.T) {
+	w := newWorld(t)
+	machine := w.addServer(1, false)
+	w.addServer(2, false)
+	w.setUp("--no-accounts ada@" + first)
+	testkit.Check(t, machine.IP("addr add %s/24 dev eth0\n", besideFirst))
+	testkit.Check(t, w.desk.IP("route add %s dev to1 src %s\n", besideFirst, site))
+	for i, name := range []string{"e1", "e2"} {
+		w.operate("node", "set", "--offline", "--name", name, "--addr", fmt.Sprint(besideFirst, ":", 7000+10*i), "--out", filepath.Join(w.folder, name+".toml"))
+	}
+	w.setUp("--no-accounts ada@" + first)
+	testkit.Check(t, w.desk.IP("addr add 11.22.9.9 dev lo\nroute replace %s dev to1 src 11.22.9.9\n", besideFirst))
+	testkit.Eventually(t, "the detour", func() bool { return strings.Contains(w.statusSays(), "tries ssh") })
+	w.operate("user", "revoke", "--name", "first")
 }

@@ -50,6 +50,11 @@ func TestSetupInstallsAHopThatLearnsOnlyItsGates(t *testing.T) {
 	w.addServer(5, false)
 	w.setUp("ada@11.22.5.2 --accounts-only")
 	w.refuses("hop ada@11.22.5.2 --name h1", "has had the accounts service")
+	w.onServer("11.22.5.2", "systemctl disable --now larchway-accounts; rm -r /etc/larchway")
+	w.refuses("hop ada@11.22.5.2 --name h1", "/var/lib/larchway-accounts may still name the exits")
+	operate(add + "/g2.toml --name g2 --addr 11.22.6.2:443 --pool hop:h2")
+	operate(add + "/i2.toml --name i2 --addr 11.22.7.2:443 --pool family --behind-hop h2 --hop-addr " + hop + ":2053")
+	w.refuses("hop ada@"+hop+" --name h2", `runs the hop "h1"`)
 
 	w.connect(operate("user add " + net + " --name ada --pool friends"))
 	if from := w.fetch(); from != first {

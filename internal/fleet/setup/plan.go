@@ -23,6 +23,8 @@ type Service struct {
 	Port
 	// Host is where the public finds these pages, which may be at a CDN. It is zero if that is not known.
 	Host fleet.Mirror `json:",omitzero"`
+	// Withheld says that Host is self-signed, and that the operator has not chosen it.
+	Withheld bool `json:",omitempty"`
 	// Alone says that the server was set up to run this and no node.
 	Alone bool `json:",omitempty"`
 	// Replaces is set while links are yet to name Host, and is the host that they name. If that changes, the move is off.
@@ -83,7 +85,7 @@ func (s *Server) observeService(a *authority.Authority) error {
 		v.Port = Port{At: bound, ACME: s.pagesFlag("--pages-acme")}.within(v.At.Addr())
 	}
 	if isDirect && host.Addr.Port() == r.Service.At.Port() {
-		r.Service.Host = host
+		r.Service.Host, r.Service.Withheld = host, a.Pages().IsWithheld()
 	}
 	return err
 }
@@ -170,12 +172,15 @@ func (s *Server) PlanService(a *authority.Authority, w ServiceWishes, dir string
 	case w.Host.URL != "":
 		s.serveAt(a, &v, w.Host)
 	case present == nil && s.Owns(named.Addr.Addr()):
-		v.Port, v.Host = s.directPort(named), named
+		v.Port, v.Host, v.Withheld = s.directPort(named), named, a.Pages().IsWithheld()
 	case present == nil:
 		v.Port = s.portAt(s.freePort(a, v.Alone))
 	}
+	if takesOver && v.Host.URL == "" {
+		v.Host, v.Withheld = hostAt(a, v.At), true
+	}
 	if takesOver {
-		v.Host, v.Replaces = cmp.Or(v.Host, hostAt(a, v.At)), &named
+		v.Replaces = &named
 	}
 	if s.mustBind(v.Port) && s.isTaken(a, v.Port) {
 		return nil, fmt.Errorf("port %d of the server is taken, so give --pages-url another, such as :%d, or use a second server with --accounts-only", v.At.Port(), secondHTTPSPort)
@@ -234,7 +239,7 @@ func (s *Server) serveAt(a *authority.Authority, v *Service, host fleet.Mirror) 
 	if earlier.At.Port() == v.At.Port() {
 		v.Everywhere = v.Everywhere || earlier.Everywhere || earlier.At != v.At
 	}
-	v.Host = host
+	v.Host, v.Withheld = host, false
 }
 
 // freePort returns the one on which most web servers have a first or a second site, since a range of our own would mark the machine.
@@ -305,7 +310,10 @@ func (s *Server) ownSockets() (sockets []netip.AddrPort) {
 func (v *Service) FinishMove(a *authority.Authority) error {
 	p := a.Pages()
 	if v.Replaces != nil && *v.Replaces == p.Host {
-		p.Host = v.Host
+		p.Host, p.Withheld = v.Host, ""
+		if v.Withheld {
+			p.Withheld = v.Host.URL
+		}
 	}
 	return a.SetPages(p)
 }

@@ -52,8 +52,8 @@ func TestARelayServesBesideAnotherProgramOnTheRedirectsPort(t *testing.T) {
 func TestAScanFindsThePagesToBeAnOrdinaryServersSecondSite(t *testing.T) {
 	w := newWorld(t)
 	w.addServer(1, false)
-	_, said := w.setUp("ada@" + first)
-	address := addressIn(said)
+	w.setUp("ada@" + first)
+	address := w.address()
 	if !strings.HasPrefix(address, "https://"+first+":8443/") {
 		t.Fatalf("the address %s is not on the usual port", address)
 	}

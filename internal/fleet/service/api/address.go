@@ -22,3 +22,11 @@ func AddressOf(request *http.Request, r *authority.Registrar, account fleet.Acco
 	}
 	return fleet.Address{Base: base.String(), Ticket: r.Ticket(account)}.String()
 }
+
+// Offered returns a short address if users are to be given it, and otherwise "".
+func Offered(r *authority.Registrar, address string) string {
+	if r.Pages().IsWithheld() {
+		return ""
+	}
+	return address
+}

@@ -49,7 +49,7 @@ func (s *server) describeWhole(c *call, r *authority.Registrar, u authority.User
 		s.cells(c.Context(), invite, c.Method != http.MethodGet)
 	}
 	if invite != nil && len(invite.Addresses()) > 0 {
-		out.WithLink(invite, AddressOf(c.Request, r, u.Account))
+		out.WithLink(invite, Offered(r, AddressOf(c.Request, r, u.Account)))
 	}
 	return out
 }
