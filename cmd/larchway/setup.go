@@ -281,6 +281,9 @@ func (r *setupRun) recognise(cmd *cobra.Command, a *authority.Authority) error {
 	if err := r.server.Recognise(a, r.kitDir()); err != nil {
 		return err
 	}
+	if r.accountsChosen {
+		r.server.DeclineService(r.noAccounts)
+	}
 	wantsNodes := r.NamesRelay || r.exitAddr.IsValid()
 	switch hasOnlyAccounts := r.server.RunsOnlyAccounts(a, r.upgrade); {
 	case r.RelayOnly:
@@ -294,13 +297,15 @@ func (r *setupRun) recognise(cmd *cobra.Command, a *authority.Authority) error {
 	if !r.accountsOnly {
 		return r.server.ChooseExitAddr(cmd.Context(), a, r.exitAddr)
 	}
-	if here, err := r.server.Nodes(a); err != nil {
+	if err := a.CheckMirrorAddr(r.server.Addr); err != nil {
+		return err
+	} else if here, err := r.server.Nodes(a); err != nil {
 		return err
 	} else if len(here) > 0 {
 		return errors.New("the server has nodes, so leave out --accounts-only; --pages-url moves the short addresses to it")
 	}
 	r.server.ExitAddr = r.server.Addr
-	return a.CheckMirrorAddr(r.server.Addr)
+	return nil
 }
 
 // sign also tells the exits that run, whose firewalls must admit the new nodes.
@@ -467,7 +472,7 @@ func (r *setupRun) report(cmd *cobra.Command, invited bool) error {
 			fmt.Fprintln(w, "One block of this address, or one crash of this machine, ends the service. To outlast either, run this for a second server.")
 		}
 		if r.server.Addr.Is6() {
-			fmt.Fprintln(w, "Only users who have IPv6 can reach this relay.")
+			fmt.Fprintln(w, "Only users who have IPv6 can reach this relay. If the server has no IPv4, its exits reach no site that lacks IPv6.")
 		}
 		fmt.Fprintf(w, "For another invite: larchway user add %s --name NAME --qr\n", shellWord(r.net))
 		if closed != nil {

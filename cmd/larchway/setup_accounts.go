@@ -20,6 +20,7 @@ import (
 // accountsWishes say where setup is to put the accounts service.
 type accountsWishes struct {
 	accountsOnly, noAccounts bool
+	accountsChosen           bool // --no-accounts was given, as true or false
 	pagesURL, pagesIP        string
 	pagesHost                fleet.Mirror // what those two say, or zero
 }
@@ -27,7 +28,7 @@ type accountsWishes struct {
 func (w *accountsWishes) addFlags(cmd *cobra.Command) {
 	f := cmd.Flags()
 	f.BoolVar(&w.accountsOnly, "accounts-only", false, "add no nodes, and serve the accounts' short addresses from here, so that they outlast a blocked relay")
-	f.BoolVar(&w.noAccounts, "no-accounts", false, "do not install the accounts service")
+	f.BoolVar(&w.noAccounts, "no-accounts", false, "do not install the accounts service, now or in later runs")
 	f.StringVar(&w.pagesURL, "pages-url", "", "serve short addresses below this `URL`, whose name leads to the server or to a CDN before it (default: the server's IP address)")
 	f.StringVar(&w.pagesIP, "pages-ip", "", "the `ip` that this name leads to, if this computer cannot look it up")
 	cmd.MarkFlagsMutuallyExclusive("accounts-only", "relay-only")
@@ -36,6 +37,7 @@ func (w *accountsWishes) addFlags(cmd *cobra.Command) {
 }
 
 func (w *accountsWishes) read(cmd *cobra.Command) (err error) {
+	w.accountsChosen = cmd.Flags().Changed("no-accounts")
 	if w.pagesURL != "" {
 		w.pagesHost, err = parsePagesHost(cmd.Context(), w.pagesURL, w.pagesIP, "")
 	} else if w.pagesIP != "" {

@@ -9,7 +9,7 @@
 | `cdn-ends-earlier-addresses` | A CDN moved the pages to the server's first address. | The port stays, and is bound on all addresses. | The same |
 | `interrupted-setup-never-moves-addresses` | A file on the server passed for a finished run. | The record has the move until links name the host. | `TestAnInterruptedMoveToASecondServerIsFinished` |
 | `relay-only-ignored-on-accounts-server` | The guess overruled the flags. | A flag is obeyed or refused. | The same |
-| `upgrade-revives-retired-relay` | A server with no relay passed for an unfinished one. | The record has retired nodes too. | `TestAnUpgradeAddsNoRelayInPlaceOfARetiredOne` |
+| `upgrade-revives-retired-relay` | A server with no relay passed for an unfinished one. | The record has retired nodes too, and `--no-accounts`, which an upgrade also forgot. | `TestAnUpgradeAddsNothingThatWasRetiredOrDeclined` |
 | `upgrade-takes-the-shops-port` | Ports of any process named `larchway` counted as free. | Only the service's own port does. | `TestANewNetworkGetsADatabaseAndAPortOfItsOwn` |
 | `new-network-meets-old-database` | Nothing looked at the database. | One that lacks the network's key is moved aside. | The same |
 | `setup-spoils-older-relays-file` | An old program was given a file with a new key. | The installed program reads a copy first, and a node keeps its file if that fails. | `TestNoNodeGetsAFileThatItsProgramCannotRead` |

@@ -168,7 +168,10 @@ func (s *Server) PlanService(a *authority.Authority, w ServiceWishes, dir string
 		takesOver = takesOver || v.Host == named && v.Host.Addr.Addr() == v.At.Addr()
 		s.followAddress(a, &v)
 	}
+	isRepeated := w.Host.URL == named.URL && w.Host.Addr == named.Addr
 	switch {
+	case w.Host.URL != "" && isRepeated && s.hasOwnCertificate():
+		v.Host, v.Withheld = named, false
 	case w.Host.URL != "":
 		s.serveAt(a, &v, w.Host)
 	case present == nil && s.Owns(named.Addr.Addr()):
@@ -196,6 +199,8 @@ func (s *Server) inheritsPages(a *authority.Authority, w ServiceWishes, dir stri
 	switch {
 	case isNew && w.Alone, !isNew && named.URL == "":
 		return true
+	case isNew && s.record.NoService:
+		return false
 	case !hasExits:
 		return false // a relay's server is the likeliest to be found and seized
 	case named.URL == "", isNew && s.Owns(named.Addr.Addr()):
@@ -207,6 +212,14 @@ func (s *Server) inheritsPages(a *authority.Authority, w ServiceWishes, dir stri
 		return false
 	}
 	return len(theirs.Nodes) > 0 && !slices.ContainsFunc(theirs.nodes(a), isInService)
+}
+
+// DeclineService says whether later runs are to leave the service out too.
+func (s *Server) DeclineService(declined bool) { s.record.NoService = declined }
+
+// hasOwnCertificate reports whether the operator has given the pages one, or a proxy that has one.
+func (s *Server) hasOwnCertificate() bool {
+	return s.pagesFlag("--pages-cert") != "" || s.facts.has("pages-flags", "--pages-behind-proxy")
 }
 
 // followAddress moves a service from an address that the server has lost. A name stays, and so does a CDN.

@@ -41,6 +41,8 @@ type Record struct {
 	// Cleared are those of its seized nodes since whose seizure it has been set up afresh.
 	Cleared []fleet.NodeID `json:",omitempty"`
 	Service *Service       `json:",omitempty"`
+	// NoService says that the operator has declined the accounts service, so the server gets none unasked.
+	NoService bool `json:",omitempty"`
 
 	// inferred says that no run has saved it, so it has only what the nodes' entries suggest.
 	inferred bool

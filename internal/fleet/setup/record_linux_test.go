@@ -27,9 +27,10 @@ func (w *world) liveKeys() (names []string) {
 
 func (w *world) expectPage(address string, curlFlags ...string) {
 	w.Helper()
-	if page, _, _ := w.run("curl", append([]string{"-ksS", "-m", "20", "--noproxy", "*", address}, curlFlags...)...); !strings.Contains(page, "larchway://") {
-		w.Errorf("the page at %s is %q", address, page)
-	}
+	testkit.Eventually(w, "the page at "+address, func() bool { // it has a link once the service has heard that links name it
+		page, _, _ := w.run("curl", append([]string{"-ksS", "-m", "20", "--noproxy", "*", address}, curlFlags...)...)
+		return strings.Contains(page, "larchway://")
+	})
 }
 
 // expectService checks that the short addresses work at a host, and that one key is in force.
@@ -207,15 +208,18 @@ func TestACDNKeepsEarlierAddressesAndOutlastsALostDisk(t *testing.T) {
 	run()
 }
 
-func TestAnUpgradeAddsNoRelayInPlaceOfARetiredOne(t *testing.T) {
+func TestAnUpgradeAddsNothingThatWasRetiredOrDeclined(t *testing.T) {
 	w := newWorld(t)
 	w.addServer(1, false)
 	w.addServer(2, false)
-	w.setUp("ada@" + first)
+	w.setUp("--no-accounts ada@" + first)
 	w.setUp("--relay-only ada@" + second)
 	w.operate("node", "retire", "--name", "r1")
 	if _, said := w.setUp("--upgrade ada@" + first); strings.Contains(w.operate("node", "list"), "r3") || !strings.Contains(said, "--relay-only would add") {
 		t.Error("the relay is back, or nothing says how to get one")
+	}
+	if keys := w.liveKeys(); keys != nil {
+		t.Error("the server has got the service that was declined, with the keys", keys)
 	}
 	w.operate("node", "retire", "--name", "r2")
 	w.refuses("--upgrade ada@"+second, "nothing to upgrade")
