@@ -152,7 +152,7 @@ func (id *Identity) ServerTLS(roles ...Role) *tls.Config {
 		SessionTicketsDisabled: true,
 		// The certificate says what this is, so a stranger gets none, and cannot tell a right name from a wrong one.
 		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
-			if hello.ServerName != tlsName(id.Role, id.ID) || !id.knows(hello) {
+			if !id.knows(hello) {
 				return nil, errors.New("the peer is a stranger, or asked for another server")
 			}
 			return &id.leaf, nil

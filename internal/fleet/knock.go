@@ -4,6 +4,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
@@ -30,6 +31,10 @@ func (id *Identity) WithFamiliar(familiar func(netip.Addr) bool) *Identity {
 
 // knows reports whether the sender of a hello may see the certificate.
 func (id *Identity) knows(hello *tls.ClientHelloInfo) bool {
+	isNamed := hello.ServerName == tlsName(id.Role, id.ID)
+	if !isNamed && hello.ServerName != "" {
+		return false
+	}
 	protocols := hello.SupportedProtos
 	if len(protocols) == 1 && hmac.Equal([]byte(protocols[0]), []byte(id.knock(id.ID))) {
 		return true
@@ -39,5 +44,18 @@ func (id *Identity) knows(hello *tls.ClientHelloInfo) bool {
 		return true
 	}
 	from, err := netip.ParseAddrPort(hello.Conn.RemoteAddr().String())
-	return err == nil && id.familiar != nil && id.familiar(from.Addr().Unmap())
+	return isNamed && err == nil && id.familiar != nil && id.familiar(from.Addr().Unmap())
+}
+
+// NamelessTLS is ClientTLS for a caller whom a censor may watch. Its hello has no server
+// name, since that names the product. Exits of release 0.5 and earlier refuse it.
+func (id *Identity) NamelessTLS(exit NodeID) *tls.Config {
+	config := id.ClientTLS(exit)
+	name := config.ServerName
+	config.ServerName, config.InsecureSkipVerify = "", true // which the next function makes up for
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		_, err := state.PeerCertificates[0].Verify(x509.VerifyOptions{Roots: id.roots, DNSName: name})
+		return err
+	}
+	return config
 }

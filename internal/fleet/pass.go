@@ -1,6 +1,8 @@
 package fleet
 
 import (
+	"crypto/aes"
+	"crypto/cipher"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/x509"
@@ -31,19 +33,46 @@ const (
 type PassID [16]byte
 
 // Pass returns a fresh pass to an exit's control port, as a hello's protocols.
+// It is masked, since the certificate names the product.
 func (id *Identity) Pass(exit NodeID, now time.Time) (protocols []string) {
+	masked := append(make([]byte, aes.BlockSize), id.signPass(exit, now)...)
+	rand.Read(masked[:aes.BlockSize])
+	id.maskPass(masked)
+	return asProtocols(masked)
+}
+
+// PlainPass is Pass for exits of release 0.5 and earlier.
+func (id *Identity) PlainPass(exit NodeID, now time.Time) (protocols []string) {
+	return asProtocols(id.signPass(exit, now))
+}
+
+// maskPass masks or unmasks what follows a random block, under a key that those know who know the authority's.
+func (id *Identity) maskPass(pass []byte) (rest []byte) {
+	if len(pass) < aes.BlockSize {
+		return nil
+	}
+	block, _ := aes.NewCipher(new(DeriveKey(id.Authority, "pass mask"))[:]) // the key has the right length
+	rest = pass[aes.BlockSize:]
+	cipher.NewCTR(block, pass[:aes.BlockSize]).XORKeyStream(rest, rest)
+	return rest
+}
+
+func asProtocols(pass []byte) (protocols []string) {
+	for part := range slices.Chunk(pass, maxProtocol) {
+		protocols = append(protocols, string(part))
+	}
+	return protocols
+}
+
+func (id *Identity) signPass(exit NodeID, now time.Time) []byte {
 	var nonce PassID
 	rand.Read(nonce[:])
-	signed := Signer(id.leaf.PrivateKey.(ed25519.PrivateKey)).sign(forPass, func(b *cryptobyte.Builder) {
+	return Signer(id.leaf.PrivateKey.(ed25519.PrivateKey)).sign(forPass, func(b *cryptobyte.Builder) {
 		b.AddUint16(exit)
 		b.AddUint64(uint64(now.Unix()))
 		b.AddBytes(nonce[:])
 		b.AddBytes(id.leaf.Certificate[0])
 	})
-	for part := range slices.Chunk(signed, maxProtocol) {
-		protocols = append(protocols, string(part))
-	}
-	return protocols
 }
 
 // ErrPassTime marks a pass that is the operator's, but not of this hour.
@@ -52,7 +81,14 @@ var ErrPassTime = errors.New("the operator's clock and this exit's differ by ove
 // VerifyPass checks that a hello's protocols are a pass of this network's operator to an exit.
 // Whether it has been shown before is left to the caller.
 func (id *Identity) VerifyPass(protocols []string, exit NodeID, now time.Time) (nonce PassID, err error) {
-	signed := []byte(strings.Join(protocols, ""))
+	pass := strings.Join(protocols, "")
+	if nonce, err = id.verifyPass(id.maskPass([]byte(pass)), exit, now); err == nil || errors.Is(err, ErrPassTime) {
+		return nonce, err
+	}
+	return id.verifyPass([]byte(pass), exit, now)
+}
+
+func (id *Identity) verifyPass(signed []byte, exit NodeID, now time.Time) (nonce PassID, err error) {
 	body, err := unwrap(forPass, signed)
 	var to NodeID
 	var made uint64

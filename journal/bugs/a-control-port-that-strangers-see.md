@@ -20,3 +20,10 @@ Every stored node file has that key, so none changes, and an exit of the fourth 
 - Callers of the fourth release do not knock. They are excused at the addresses of nodes in service, in the `operator-from` ranges, and wherever a trunk comes from. A retired exit's address is none of those.
 
 The open port still shows, which the manual states as a limit. The two tests that wanted it closed became `TestAServerThatWasDownShowsAStrangerNoCertificate` and `TestTheNextOwnerOfARetiredExitsAddressIsShownNoCertificate`.
+
+**Fixed later, for the operator's calls.** Those cross the censor's network, and their hello had the product's name twice: as the server name, and in the certificate inside the pass.
+Commands, monitors and the service now send no name, and mask the pass under a key that derives from the authority's public key. `TestAWatcherReadsNoNameInAnOperatorsCall` shows it.
+
+- Exits of release 0.5 refuse that hello, and commands are upgraded first. So a hello that is refused is repeated in the old form, at the cost of a second connection. A censor who resets the first thus sees the second.
+- Calls between nodes keep the name. They do not cross the censor's network, and the mesh would need the same repeat at three places.
+- The open ports are unchanged. `node bulk` cannot learn the operator's public address, since it calls no server, and a wrong guess would lock the operator out.

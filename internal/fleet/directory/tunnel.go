@@ -3,7 +3,9 @@ package directory
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/netip"
 	"net/url"
@@ -36,21 +38,33 @@ func dialAsOperator(id *fleet.Identity, exit fleet.NodeID) func(ctx context.Cont
 		if err != nil {
 			return nil, err
 		}
-		conn, err := dialer.DialContext(ctx, network, addr)
-		if err != nil {
-			return nil, err
+		greet := func(config *tls.Config, pass func(fleet.NodeID, time.Time) []string) (_ net.Conn, isRefused bool, _ error) {
+			conn, err := dialer.DialContext(ctx, network, addr)
+			if err != nil {
+				return nil, false, err
+			}
+			if id.Role == fleet.RoleOperator {
+				config.NextProtos = pass(exit, time.Now())
+			}
+			secured := tls.Client(conn, config)
+			if err := secured.HandshakeContext(ctx); err != nil {
+				conn.Close()
+				return nil, isRefusal(err), err
+			}
+			return secured, false, nil
 		}
-		config := id.ClientTLS(exit)
-		if id.Role == fleet.RoleOperator {
-			config.NextProtos = id.Pass(exit, time.Now())
+		conn, isRefused, err := greet(id.NamelessTLS(exit), id.Pass)
+		if isRefused { // the exit, or the one at the end of a tunnel, may be of release 0.5
+			conn, _, err = greet(id.ClientTLS(exit), id.PlainPass)
 		}
-		secured := tls.Client(conn, config)
-		if err := secured.HandshakeContext(ctx); err != nil {
-			conn.Close()
-			return nil, err
-		}
-		return secured, nil
+		return conn, err
 	}
+}
+
+// isRefusal reports whether a handshake was ended by an alert or a close, and not by silence or a stranger's answer.
+func isRefusal(err error) bool {
+	failure, isOfConn := errors.AsType[*net.OpError](err)
+	return errors.Is(err, io.EOF) || isOfConn && !failure.Timeout()
 }
 
 // operatorDialer never falls back to a direct call, which the operator may want to keep from a censor.
