@@ -20,6 +20,7 @@ import (
 // accountsWishes say where setup is to put the accounts service.
 type accountsWishes struct {
 	accountsOnly, noAccounts bool
+	askedAlone               bool // accountsOnly is the flag's, and not the record's
 	accountsChosen           bool // --no-accounts was given, as true or false
 	pagesURL, pagesIP        string
 	pagesHost                fleet.Mirror // what those two say, or zero
@@ -37,7 +38,7 @@ func (w *accountsWishes) addFlags(cmd *cobra.Command) {
 }
 
 func (w *accountsWishes) read(cmd *cobra.Command) (err error) {
-	w.accountsChosen = cmd.Flags().Changed("no-accounts")
+	w.askedAlone, w.accountsChosen = w.accountsOnly, cmd.Flags().Changed("no-accounts")
 	if w.pagesURL != "" {
 		w.pagesHost, err = parsePagesHost(cmd.Context(), w.pagesURL, w.pagesIP, "")
 	} else if w.pagesIP != "" {
@@ -89,7 +90,7 @@ func (r *setupRun) serveAccounts(cmd *cobra.Command) error {
 	)
 	err := publishIfSigned(cmd, func(a *authority.Authority) (err error) {
 		network = a.PublicKey()
-		service, err = r.server.PlanService(a, setup.ServiceWishes{Alone: r.accountsOnly, Host: r.pagesHost}, r.kitDir())
+		service, err = r.server.PlanService(a, setup.ServiceWishes{Alone: r.askedAlone, Host: r.pagesHost}, r.kitDir())
 		if err != nil || service == nil {
 			return err
 		}
@@ -138,8 +139,8 @@ func (r *setupRun) tellOfMove(cmd *cobra.Command, service *setup.Service) {
 		fmt.Fprintf(w, "New links name %s for %s, so see that the name leads there.\n", service.Host.Addr.Addr(), earlier.URL)
 	case !r.server.Owns(earlier.Addr.Addr()):
 		fmt.Fprintf(w, "Earlier links and addresses still lead to %s, and work only while that answers.\n", earlier.URL)
-	case earlier.Addr.Port() != service.At.Port():
-		fmt.Fprintf(w, "Warning: the service has one port for pages, so the earlier addresses at %s no longer work. --pages-url with that port brings them back.\n", earlier.URL)
+	case !service.StillServes(earlier):
+		fmt.Fprintf(w, "Warning: the pages have one port and one public certificate, so earlier links no longer reach them at %s. Giving that as --pages-url undoes this.\n", earlier.URL)
 	}
 }
 

@@ -119,7 +119,7 @@ func (r *hopSetup) install(cmd, issue *cobra.Command) (err error) {
 	if err := r.server.Install(program); err != nil {
 		return err
 	}
-	return r.server.StartHop(r.hop, invite, r.upgrade)
+	return r.server.StartHop(cmd.Context(), r.hop, invite, r.upgrade)
 }
 
 // checkHop logs in to each inner relay through the hop, which tries the whole way.

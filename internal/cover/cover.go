@@ -36,6 +36,8 @@ type Config struct {
 	// LocalAuthority is for a site that must answer to its IP address, and so to every scan. In place of a
 	// made-up chain it shows those of Caddy's own authority, and it greets visitors as that server does.
 	LocalAuthority bool
+	// LocalForAddress shows those to visitors who give no name, and the site's other certificate to the rest.
+	LocalForAddress bool
 
 	// ACME gets and renews a certificate for Name by the TLS-ALPN challenge,
 	// and accepts the authority's terms. It needs StateDir.
@@ -85,7 +87,8 @@ type Site struct {
 	name         string
 	otherNames   func(string) bool
 	content      http.Handler
-	certificates certificates // nil behind a proxy
+	certificates certificates    // nil behind a proxy
+	forAddress   *localAuthority // nil without LocalForAddress
 	shares       *share.Registry
 }
 
@@ -104,6 +107,9 @@ func Open(config Config) (*Site, error) {
 		return nil, err
 	}
 	site := &Site{name: config.Name, otherNames: config.OtherNames, content: content, shares: config.Shares}
+	if config.LocalForAddress {
+		site.forAddress = newLocalAuthority(config)
+	}
 	site.certificates, err = openCertificates(config)
 	if err != nil {
 		site.Close()

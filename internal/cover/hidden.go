@@ -20,6 +20,9 @@ func (s *Site) certificate(hello *tls.ClientHelloInfo) (*tls.Certificate, error)
 	if s.Hidden() && !s.serves(strings.ToLower(hello.ServerName)) && !s.isChallenge(hello) {
 		return nil, errUnknownName
 	}
+	if s.forAddress != nil && hello.ServerName == "" {
+		return s.forAddress.get(hello)
+	}
 	return s.certificates.get(hello)
 }
 

@@ -17,4 +17,7 @@
 | `inner-relay-behind-nat-is-deaf` | Only nodes that setup had added listened on all addresses. | Every node behind a NAT does. | `TestARelayThatWasAddedByHandIsHeardBehindANAT` |
 | `hop-accepts-former-server`, `second-hop-replaces-first` | `setup hop` looked neither at state folders nor at the hop that ran. | It refuses both. | `TestSetupInstallsAHopThatLearnsOnlyItsGates` |
 
+Reading for the same mistakes found three more. A server behind a NAT still seemed to own its lost address, which setup had put on loopback (`TestTheServiceFollowsANATToANewAddress`).
+A name for self-signed pages on port 443 replaced the certificate that earlier links pin, so visitors who give no name are now still shown that (`TestANameForThePagesKeepsTheirEarlierAddress`). And `setup hop` ended well though its hop had not started.
+
 **Cost.** A run whose service cannot serve takes 45 s to fail, where it used to warn. Behind a CDN, a server with two addresses shows the pages on both, so a scan can tell that they are one machine's.

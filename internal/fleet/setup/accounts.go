@@ -1,6 +1,7 @@
 package setup
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -16,7 +17,6 @@ import (
 	"strings"
 	"time"
 
-	"larchway.example/larchway/internal/base/ctxtime"
 	"larchway.example/larchway/internal/base/statefile"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/fleet"
@@ -35,9 +35,6 @@ const (
 	keyLife = 2 * 365 * 24 * time.Hour
 
 	firstAPIPort = 8000
-
-	// serviceWait lets the service catch up with the exits.
-	serviceWait = 45 * time.Second
 )
 
 // HasAccounts reports whether the server has the accounts service of some network.
@@ -51,7 +48,8 @@ func (s *Server) CanServePages() bool {
 
 // Owns reports whether an IP address leads straight to the server.
 func (s *Server) Owns(ip netip.Addr) bool {
-	return ip.IsValid() && (ip == s.Addr || ip == s.ExitAddr || s.facts.has("address", ip.String()))
+	isOnInterface := s.facts.has("address", ip.String()) && !s.facts.has("kept-address", ip.String()) // that may be one that it has lost
+	return ip.IsValid() && (ip == s.Addr || ip == s.ExitAddr || isOnInterface)
 }
 
 // APIAddr returns where the service takes the calls of bots.
@@ -167,17 +165,10 @@ func (s *Server) AwaitAccounts(ctx context.Context) error {
 	}
 	isHealthy := func() bool { return s.isHealthy(ctx, net.JoinHostPort(host, port)) }
 	if !s.forwards(ctx) {
-		isHealthy = func() bool {
-			listener, _ := s.run("ss -Hltn sport = :" + port)
-			return listener != ""
-		}
+		isHealthy = func() bool { return s.listens(port) }
 	}
-	for end := time.Now().Add(serviceWait); !isHealthy(); {
-		if time.Now().After(end) {
-			return fmt.Errorf("after %v it still does not serve. It must be able to call half of the exits. Its log ends with %q", serviceWait, s.lastWords(accountsUnit))
-		} else if !ctxtime.Sleep(ctx, time.Second/10) {
-			return ctx.Err()
-		}
+	if !await(ctx, startWait, isHealthy) {
+		return cmp.Or(ctx.Err(), fmt.Errorf("after %v it still does not serve. It must be able to call half of the exits. Its log ends with %q", startWait, s.lastWords(accountsUnit)))
 	}
 	return nil
 }

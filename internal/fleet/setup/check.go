@@ -86,6 +86,25 @@ func (s *Server) CheckPorts(ctx context.Context, ports []netip.AddrPort) error {
 	return err
 }
 
+// startWait lets a program start, and catch up with the exits.
+const startWait = 45 * time.Second
+
+// await reports whether done comes true in time.
+func await(ctx context.Context, patience time.Duration, done func() bool) bool {
+	for end := time.Now().Add(patience); !done(); {
+		if time.Now().After(end) || !ctxtime.Sleep(ctx, time.Second/10) {
+			return false
+		}
+	}
+	return true
+}
+
+// listens reports whether some program on the server has a TCP port now.
+func (s *Server) listens(port string) bool {
+	listener, _ := s.run("ss -Hltn sport = :" + port)
+	return listener != ""
+}
+
 const reachWait = 8 * time.Second
 
 func reach(ctx context.Context, dialer proxy.ContextDialer, addr string) error {

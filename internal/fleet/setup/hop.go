@@ -1,6 +1,8 @@
 package setup
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -105,7 +107,7 @@ systemctl enable --now larchway-hop
 `
 
 // StartHop has the installed program serve as a hop. The link is all that the server learns of the network.
-func (s *Server) StartHop(h Hop, invite *fleet.Invite, upgraded bool) error {
+func (s *Server) StartHop(ctx context.Context, h Hop, invite *fleet.Invite, upgraded bool) error {
 	if _, err := s.run("mkdir -p -m 700 /etc/larchway"); err != nil {
 		return err
 	}
@@ -116,6 +118,11 @@ func (s *Server) StartHop(h Hop, invite *fleet.Invite, upgraded bool) error {
 		return err
 	}
 	variables := fmt.Sprintf("staged=%s ports=%s udp=%t changed=%t\n", staged, strings.Join(h.Ports, ","), h.UDP, upgraded)
-	_, err := s.run(alone + variables + startHop)
-	return err
+	if _, err := s.run(alone + variables + startHop); err != nil {
+		return err
+	}
+	if !await(ctx, startWait, func() bool { return s.listens(h.Ports[0]) }) {
+		return cmp.Or(ctx.Err(), fmt.Errorf("the hop does not start. Its log ends with %q", s.lastWords("larchway-hop")))
+	}
+	return nil
 }

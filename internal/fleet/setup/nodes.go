@@ -139,6 +139,9 @@ func (s *Server) listenBehindNAT(a *authority.Authority, n *authority.Node, dir 
 // firewall, writes a kit to dir, and returns the server's nodes.
 func (s *Server) Sign(a *authority.Authority, w Wishes, dir string) (nodes []Node, warnings []string, err error) {
 	here, err := s.Nodes(a)
+	if err == nil {
+		err = s.checkNotSeized(a) // the folder may have caught up since Recognise
+	}
 	if err != nil {
 		return nil, nil, err
 	}

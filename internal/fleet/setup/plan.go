@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 
+	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
 )
@@ -154,6 +155,9 @@ type ServiceWishes struct {
 
 // PlanService returns how the server is to run the service, or nil if it is to have none. It saves that in the record.
 func (s *Server) PlanService(a *authority.Authority, w ServiceWishes, dir string) (*Service, error) {
+	if err := s.observeService(a); err != nil { // the folder may have caught up since
+		return nil, err
+	}
 	present, named := s.record.Service, a.Pages().Host
 	takesOver := w.Host.URL != "" || s.inheritsPages(a, w, dir)
 	if present == nil && !takesOver {
@@ -250,6 +254,9 @@ func (s *Server) serveAt(a *authority.Authority, v *Service, host fleet.Mirror) 
 		v.Port = s.portAt(netip.AddrPortFrom(s.Addr, cmp.Or(earlier.At.Port(), secondHTTPSPort))) // which CDNs pass on
 	}
 	if earlier.At.Port() == v.At.Port() {
+		if earlier.ACME != nameOf(host) { // the issuer cannot check a name that has gone to a CDN
+			v.ACME = cmp.Or(v.ACME, earlier.ACME)
+		}
 		v.Everywhere = v.Everywhere || earlier.Everywhere || earlier.At != v.At
 	}
 	v.Host, v.Withheld = host, false
@@ -317,6 +324,12 @@ func (s *Server) ownSockets() (sockets []netip.AddrPort) {
 		}
 	}
 	return sockets
+}
+
+// StillServes reports whether the links that name an earlier host on the same server go on working.
+func (v *Service) StillServes(earlier fleet.Mirror) bool {
+	needsIssuer := earlier.Pin == carrier.Pin{}
+	return earlier.Addr.Port() == v.At.Port() && (!needsIssuer || nameOf(earlier) == v.ACME)
 }
 
 // FinishMove has links name the service's pages, unless their host has changed since the move was planned.

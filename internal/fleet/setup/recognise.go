@@ -90,6 +90,11 @@ func (s *Server) checkNotSeized(a *authority.Authority) error {
 			return fmt.Errorf("%s was seized, and this server still has its file, so it gets no new keys. Reinstall the server. "+
 				"If only that file was stolen, stop the node, delete /etc/larchway/%[1]s.toml, and run this again", n.Name)
 		}
+		for _, other := range s.record.nodes(a) {
+			if isInService(other) && !s.hasFileOf(a, other) {
+				return fmt.Errorf(`%s was on this server when %s was seized, so its keys cannot be used again. End it with "larchway node retire --seized", and run this again`, other.Name, n.Name)
+			}
+		}
 		s.record.Cleared = append(s.record.Cleared, n.ID)
 	}
 	return nil

@@ -161,6 +161,9 @@ func (b *book) inferFrom(nodes []*authority.Node) map[netip.Addr]*Record {
 				*b, byID[id] = append(*b, r), r
 			}
 			r.Nodes = append(r.Nodes, n.ID)
+			if r.inferred {
+				r.addAliases(id)
+			}
 		}
 		for _, ip := range addrs {
 			if r.inferred {

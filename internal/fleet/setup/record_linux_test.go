@@ -166,8 +166,9 @@ func TestASeizureEndsTheServersKeyAndItsAddresses(t *testing.T) {
 			w.refuses("ada@"+first, "e1 was seized")
 
 			w.operate("node", "retire", "--name", "e2", "--seized")
-			w.operate("node", "retire", "--name", "r1", "--seized")
 			w.wipe(first)
+			w.refuses("ada@"+first, "r1 was on this server")
+			w.operate("node", "retire", "--name", "r1", "--seized")
 			w.setUp("ada@" + first)
 			w.operate("node", "retire", "--name", "e1", "--seized")
 			w.expectService(first + ":8443")
@@ -187,6 +188,32 @@ func TestTheServiceFollowsItsServerToANewAddress(t *testing.T) {
 	}
 	w.setUp("ada@" + moved)
 	w.expectService(moved + ":8443")
+}
+
+func TestTheServiceFollowsANATToANewAddress(t *testing.T) {
+	const moved = "11.22.1.9"
+	w := newWorld(t)
+	w.addServer(1, true)
+	w.setUp("ada@" + first)
+	testkit.Check(t, w.desk.IP("route add %s dev to1 src %s\n", moved, site))
+	w.must("nft", "add rule ip nat1 in ip daddr "+moved+" dnat to 10.0.1.2")
+	for _, name := range []string{"e1", "e2", "r1"} {
+		w.operate("node", "retire", "--offline", "--name", name)
+	}
+	w.setUp("ada@" + moved)
+	w.expectService(moved + ":8443")
+}
+
+// The issuer cannot be reached here, so only the earlier address has a certificate.
+func TestANameForThePagesKeepsTheirEarlierAddress(t *testing.T) {
+	w := newWorld(t)
+	w.addServer(1, false)
+	w.addServer(2, false)
+	w.setUp("--no-accounts ada@" + first)
+	w.setUp("--accounts-only ada@" + second)
+	earlier := w.address()
+	w.onServer(second, `sed -i "s/^PAGES_FLAGS=./&--pages-acme my.example /" /etc/larchway/accounts.env; systemctl restart larchway-accounts`)
+	w.expectPage(earlier)
 }
 
 func TestACDNKeepsEarlierAddressesAndOutlastsALostDisk(t *testing.T) {

@@ -32,6 +32,7 @@ for file in /etc/larchway/*.toml; do [ ! -e "$file" ] || echo node "$(basename "
 for file in /usr/lib/systemd/system/larchway-*; do echo unit "${file##*/}"; done
 for file in /etc/larchway/kit-*; do [ ! -e "$file" ] || echo network "${file##*-}"; done
 for state in /var/lib/larchway-* /var/lib/private/larchway-*; do case ${state##*/} in *-accounts | *-exit?* | *-relay?*) [ -z "$(ls -A "$state/" 2>/dev/null)" ] || echo state "$state" ;; esac; done
+sed -n 's/^ExecStart=ip address replace \([^ ]*\).*/kept-address \1/p' /etc/systemd/system/larchway-address.service 2>/dev/null || true
 [ ! -e /etc/larchway/hop.invite ] || echo hop yes
 [ ! -e /etc/larchway/hop.env ] || sed -n '/^PORTS=/{s/[=,"]/ /g;s/^PORTS/hop-port/p}' /etc/larchway/hop.env
 [ ! -e /etc/larchway/accounts.key ] || echo accounts-key $(sha256sum </etc/larchway/accounts.key)

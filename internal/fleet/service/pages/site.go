@@ -14,6 +14,8 @@ import (
 func (s *Server) Listen(addr string, config cover.Config) (*cover.Server, error) {
 	config.Seed = s.Service.Registrar().PagesSeed()
 	config.LocalAuthority = !config.ACME && !config.BehindProxy && config.CertFile == ""
+	// Links from before the pages had a name pin the site's own certificates.
+	config.LocalForAddress = config.ACME && net.ParseIP(config.Name) == nil
 	site, err := cover.Open(config)
 	if err != nil {
 		return nil, err
