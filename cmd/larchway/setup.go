@@ -129,10 +129,14 @@ func (r *setupRun) run(cmd *cobra.Command, args []string) (err error) {
 		if err := r.start(cmd, program); err != nil {
 			return err
 		}
-		if err := r.serveAccounts(cmd); err != nil {
-			return errors.Join(r.finish(cmd), fmt.Errorf("the nodes run, but the accounts service is not set up: %w", err))
+		fault := r.serveAccounts(cmd)
+		if fault != nil {
+			fault = fmt.Errorf("the nodes run, but the accounts service is not set up: %w", fault)
 		}
-		return r.finish(cmd)
+		if fault != nil && r.pagesURL != "" {
+			return fault // an invite would lack the host that was asked for
+		}
+		return errors.Join(r.finish(cmd), fault)
 	}))
 }
 

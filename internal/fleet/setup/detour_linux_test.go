@@ -120,8 +120,8 @@ func TestTheDetourFollowsExitsToTheServersOtherAddress(t *testing.T) {
 	w.setUp("--no-accounts ada@" + first)
 	testkit.Check(t, machine.IP("addr add %s/24 dev eth0\n", besideFirst))
 	testkit.Check(t, w.desk.IP("route add %s dev to1 src %s\n", besideFirst, site))
+	w.onServer(first, "systemctl disable --now larchway-exit@e1") // setup stops the other as it starts this
 	for i, name := range []string{"e1", "e2"} {
-		w.onServer(first, "systemctl disable --now larchway-exit@"+name)
 		w.operate("node", "set", "--offline", "--name", name, "--addr", fmt.Sprint(besideFirst, ":", 7000+10*i), "--out", filepath.Join(w.folder, name+".toml"))
 	}
 	w.setUp("--no-accounts ada@" + first)
