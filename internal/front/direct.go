@@ -33,9 +33,12 @@ type Direct struct {
 	// Permit, if set, may refuse the address to which a destination leads, or return
 	// a Detour. Its context has the values of that of Dial or Associate.
 	Permit func(ctx context.Context, to dest.Addr, addr netip.Addr) error
+	// Clear, if set, is asked next, and answers likewise. It may wait for the network, so a
+	// name's addresses are cleared only as they are tried, and a Detour is the last resort.
+	Clear func(ctx context.Context, to netip.AddrPort) error
 }
 
-// A Detour is the error by which Direct.Permit hands a destination to another network.
+// A Detour is the error by which Direct.Permit or Direct.Clear hands a destination to another network.
 type Detour struct{ Network }
 
 func (Detour) Error() string { return "not to be reached directly" }
@@ -76,7 +79,9 @@ func (d Direct) Dial(ctx context.Context, to dest.Addr) (Stream, error) {
 		return nil, err
 	}
 	conn, err := d.race(dialling, permitted, to.Port)
-	if err != nil {
+	if other, ok := errors.AsType[Detour](err); ok {
+		return other.Dial(ctx, to)
+	} else if err != nil {
 		return nil, err
 	}
 	stream, err := tcpsock.Wrap(conn.(*net.TCPConn))
@@ -87,7 +92,7 @@ func (d Direct) Dial(ctx context.Context, to dest.Addr) (Stream, error) {
 	return stream, nil
 }
 
-// race returns the first connection that opens, or else the first error. The second address that it
+// race returns the first connection that opens, or else a Detour or the first error. The second address that it
 // tries is of the other family, if there is one. The caller must end ctx, to stop the other attempts.
 func (d Direct) race(ctx context.Context, addrs []netip.Addr, port uint16) (_ net.Conn, failure error) {
 	if i := slices.IndexFunc(addrs, func(addr netip.Addr) bool { return addr.Is4() != addrs[0].Is4() }); i > 1 {
@@ -99,12 +104,11 @@ func (d Direct) race(ctx context.Context, addrs []netip.Addr, port uint16) (_ ne
 	}
 	ended, over := make(chan attempt), make(chan struct{})
 	defer close(over)
-	dialer := net.Dialer{KeepAliveConfig: keepAlive, Control: d.Control}
 	for started, failed := 0, 0; failed < len(addrs); {
 		var next <-chan time.Time
 		if started < len(addrs) {
 			go func(to netip.AddrPort) {
-				conn, err := dialer.DialContext(ctx, "tcp", to.String())
+				conn, err := d.connect(ctx, to)
 				select {
 				case ended <- attempt{conn, err}:
 				case <-over:
@@ -121,10 +125,23 @@ func (d Direct) race(ctx context.Context, addrs []netip.Addr, port uint16) (_ ne
 			if a.err == nil {
 				return a.conn, nil
 			}
-			failed, failure = failed+1, cmp.Or(failure, a.err)
+			failed++
+			if _, isDetour := errors.AsType[Detour](a.err); isDetour || failure == nil {
+				failure = a.err
+			}
 		}
 	}
 	return nil, failure
+}
+
+func (d Direct) connect(ctx context.Context, to netip.AddrPort) (net.Conn, error) {
+	if d.Clear != nil {
+		if err := d.Clear(ctx, to); err != nil {
+			return nil, err
+		}
+	}
+	dialer := net.Dialer{KeepAliveConfig: keepAlive, Control: d.Control}
+	return dialer.DialContext(ctx, "tcp", to.String())
 }
 
 // keepAliveUntilEnded stops the keep-alives before one can follow the server's FIN.

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	directQueue   = 512  // datagrams that may wait for a look-up, and as many for the link
+	directQueue   = 512  // datagrams that may wait for a look-up, and as many for a verdict and for the link
 	directPeers   = 1024 // addresses from which one socket takes answers
 	directSockets = 32   // of one association
 )
@@ -47,8 +47,18 @@ type directAssociation struct {
 	receive      Receiver
 	cancel       context.CancelFunc
 	named, ready chan *directDatagram
-	sockets      []*directSocket // write's own
-	detour       Association     // likewise
+	clearing     sync.WaitGroup
+
+	mu      sync.Mutex
+	sockets []*directSocket
+	detour  Association
+	held    int // datagrams, in all verdicts
+}
+
+// A verdict says whether a route may be taken.
+type verdict struct {
+	err  error
+	held []*directDatagram // not nil while Direct.Clear is at work
 }
 
 // A route is a destination, and the address at which it is.
@@ -100,23 +110,58 @@ func drain(ctx context.Context, queue chan *directDatagram, f func(*directDatagr
 
 func (a *directAssociation) write(ctx context.Context) {
 	defer a.cancel()
-	var verdicts recent.Map[route, error]
+	defer a.clearing.Wait()
+	var verdicts recent.Map[route, *verdict]
 	drain(ctx, a.ready, func(d *directDatagram) {
-		err, known := verdicts.Get(d.route)
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		v, known := verdicts.Get(d.route)
+		if (!known || v.held != nil) && a.held >= directQueue {
+			return
+		}
 		if !known {
-			err = a.network.permit(ctx, d.to, d.addr.Addr())
-			verdicts.Put(d.route, err, directPeers)
+			v = a.judgeLocked(ctx, d.route)
+			verdicts.Put(d.route, v, directPeers)
 		}
-		if other, ok := errors.AsType[Detour](err); ok {
-			a.sendBy(ctx, other, d)
-		}
-		for i := 0; err == nil && i < directSockets && (i < len(a.sockets) || a.open(ctx) == nil); i++ {
-			if s := a.sockets[i]; s.claim(d.addr, d.to.Name) {
-				_, _ = s.conn.WriteToUDPAddrPort(d.payload, d.addr)
-				return
-			}
+		if v.held != nil {
+			v.held = append(v.held, d)
+			a.held++
+		} else {
+			a.sendLocked(ctx, d, v.err)
 		}
 	})
+}
+
+// judgeLocked does not wait for Direct.Clear, so that one peer holds up no other.
+func (a *directAssociation) judgeLocked(ctx context.Context, r route) *verdict {
+	v := &verdict{err: a.network.permit(ctx, r.to, r.addr.Addr())}
+	if v.err != nil || a.network.Clear == nil {
+		return v
+	}
+	v.held = []*directDatagram{}
+	a.clearing.Go(func() {
+		err := a.network.Clear(ctx, r.addr)
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		for _, d := range v.held {
+			a.sendLocked(ctx, d, err)
+		}
+		a.held -= len(v.held)
+		*v = verdict{err: err}
+	})
+	return v
+}
+
+func (a *directAssociation) sendLocked(ctx context.Context, d *directDatagram, refusal error) {
+	if other, ok := errors.AsType[Detour](refusal); ok {
+		a.sendBy(ctx, other, d)
+	}
+	for i := 0; refusal == nil && i < directSockets && (i < len(a.sockets) || a.open(ctx) == nil); i++ {
+		if s := a.sockets[i]; s.claim(d.addr, d.to.Name) {
+			_, _ = s.conn.WriteToUDPAddrPort(d.payload, d.addr)
+			return
+		}
+	}
 }
 
 func (a *directAssociation) sendBy(ctx context.Context, other Network, d *directDatagram) {

@@ -1,8 +1,6 @@
 package egress
 
 import (
-	"net/netip"
-
 	"larchway.example/larchway/internal/base/dest"
 	"larchway.example/larchway/internal/fleet/deny"
 )
@@ -12,10 +10,9 @@ func (e *Egress) SetDenied(list *deny.List) { e.denied.Store(list) }
 
 func (e *Egress) denies(to dest.Addr) bool {
 	list := e.denied.Load()
-	return list != nil && (list.Denies(to) || nat64.Contains(to.IP) && list.Denies(dest.Addr{IP: behindNAT64(to.IP), Port: to.Port}))
+	behind := dest.Addr{IP: dest.BehindNAT64(to.IP), Port: to.Port}
+	return list != nil && (list.Denies(to) || behind.IP != to.IP && list.Denies(behind))
 }
-
-func behindNAT64(ip netip.Addr) netip.Addr { return netip.AddrFrom4([4]byte(ip.AsSlice()[12:])) }
 
 // Denied reports whether those rules now cover the connection's name or address.
 func (t *TCP) Denied() bool {

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"larchway.example/larchway/internal/base/dest"
 	"larchway.example/larchway/internal/sys/sockerr"
 	"larchway.example/larchway/internal/sys/udpio"
 )
@@ -25,7 +26,7 @@ type ownAddrs struct {
 }
 
 func (own *ownAddrs) has(ip netip.Addr) bool {
-	return slices.Contains(own.addrs, ip) || covers(own.local, ip)
+	return slices.Contains(own.addrs, ip) || dest.Covers(own.local, ip)
 }
 
 func (e *Egress) isOwn(ip netip.Addr) bool {
@@ -43,7 +44,7 @@ func (e *Egress) source() netip.Addr {
 // querySource returns the address from which to ask a resolver. One on a private network
 // may have no route back to the exit's own, so there the system chooses.
 func (e *Egress) querySource(server netip.Addr) netip.Addr {
-	if !server.IsGlobalUnicast() || server.IsPrivate() || carrierNAT.Contains(server) {
+	if !server.IsGlobalUnicast() || dest.IsPrivate(server) {
 		return netip.Addr{}
 	}
 	return sourceFor(e.source(), server)
@@ -74,7 +75,7 @@ func (e *Egress) Machine() []netip.Prefix {
 func (e *Egress) HasIPv6() bool {
 	own := e.own.Load()
 	return own.routesIPv6 && slices.ContainsFunc(own.addrs, func(ip netip.Addr) bool {
-		return globalIPv6.Contains(ip) || ip.Is6() && ip.IsPrivate() && ip == e.cfg.Source
+		return dest.GlobalIPv6.Contains(ip) || ip.Is6() && ip.IsPrivate() && ip == e.cfg.Source
 	})
 }
 
@@ -115,7 +116,7 @@ func (e *Egress) learnNewRanges() {
 
 // readOwnAddrs keeps the previous list if the system will not give a new one.
 func (e *Egress) readOwnAddrs(previous *ownAddrs) *ownAddrs {
-	own := &ownAddrs{routesIPv6: isRoutedIPv6(globalIPv6) || slices.ContainsFunc(e.policy.Load().Allow, isRoutedIPv6)}
+	own := &ownAddrs{routesIPv6: isRoutedIPv6(dest.GlobalIPv6) || slices.ContainsFunc(e.policy.Load().Allow, isRoutedIPv6)}
 	own.sendsAsPublic = e.cfg.Source.IsUnspecified() && udpio.OnALink(e.cfg.Public.Unmap())
 	addrs, err := net.InterfaceAddrs()
 	if err != nil {
@@ -135,7 +136,7 @@ func (e *Egress) readOwnAddrs(previous *ownAddrs) *ownAddrs {
 
 // isRoutedIPv6 reports whether a range is global IPv6, and the system has not said that it lacks a route there.
 func isRoutedIPv6(p netip.Prefix) bool {
-	if !globalIPv6.Contains(p.Addr()) {
+	if !dest.GlobalIPv6.Contains(p.Addr()) {
 		return false
 	}
 	err := checkRoute(netip.Addr{}, netip.AddrPortFrom(p.Addr(), resolverPort))

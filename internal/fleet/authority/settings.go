@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"larchway.example/larchway/internal/base/dest"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/nodefile"
 )
@@ -143,7 +144,7 @@ func (a *Authority) sources(entries []*Node) (s fleet.Sources) {
 func (n *Node) MachineAddrs() []netip.Addr {
 	own := n.Addr.Addr()
 	if n.Settings.BehindProxy {
-		if own = n.Settings.Listen.Addr(); !own.IsGlobalUnicast() || own.IsPrivate() {
+		if own = n.Settings.Listen.Addr(); !dest.IsGlobal(own) {
 			return n.Machine
 		}
 	}

@@ -2,15 +2,27 @@ package core
 
 import (
 	"context"
+	"net/netip"
 
 	"golang.zx2c4.com/wireguard/tun"
 
+	"larchway.example/larchway/internal/base/dest"
+	"larchway.example/larchway/internal/front"
 	"larchway.example/larchway/internal/sys/dnsstub"
 )
 
+// A Fence restricts another machine's traffic outside the tunnel.
+type Fence interface {
+	// Refuse returns an error for an address that the other machine must not try at all.
+	Refuse(netip.Addr) error
+	// IsOutside reports whether a destination is known to be on none of this machine's networks. Any other takes the tunnel.
+	IsOutside(context.Context, netip.AddrPort) bool
+}
+
 // ServeRemote is Serve for the packets of one other machine, such as a gateway's device. This machine's own traffic
 // does not come to dev. It needs Attach and no OpenDevice, keeps the place of its stand-ins in dir, and closes dev.
-func (c *Core) ServeRemote(ctx context.Context, dev tun.Device, mtu int, dir string) error {
+func (c *Core) ServeRemote(ctx context.Context, dev tun.Device, mtu int, dir string, fence Fence) error {
+	c.router.Direct = c.fenced(fence)
 	c.router.Searched = true
 	c.names.Settings = withoutSearchList
 	c.names.KeepPlace(dir)
@@ -18,6 +30,25 @@ func (c *Core) ServeRemote(ctx context.Context, dev tun.Device, mtu int, dir str
 	server := c.deviceServer(mtu)
 	server.Remote = true
 	return server.Serve(ctx, dev)
+}
+
+func (c *Core) fenced(fence Fence) front.Direct {
+	return front.Direct{
+		Control: front.SpareDescriptors,
+		LookUp:  c.names.LookUpDirect,
+		Permit: func(ctx context.Context, to dest.Addr, addr netip.Addr) error {
+			if err := c.router.Permit(ctx, to, addr); err != nil {
+				return err
+			}
+			return fence.Refuse(addr)
+		},
+		Clear: func(ctx context.Context, to netip.AddrPort) error {
+			if fence.IsOutside(ctx, to) {
+				return nil
+			}
+			return c.router.Detour(ctx)
+		},
+	}
 }
 
 // withoutSearchList returns this machine's resolvers. Its search domains are not the other machine's.

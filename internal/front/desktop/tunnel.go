@@ -166,7 +166,7 @@ func (t *tunnel) Dial(ctx context.Context, to dest.Addr) (front.Stream, error) {
 }
 
 func (r *run) permitLocal(_ context.Context, _ dest.Addr, addr netip.Addr) error {
-	if addr.IsPrivate() || addr.IsLinkLocalUnicast() {
+	if dest.IsPrivate(addr) || addr.IsLinkLocalUnicast() {
 		return nil
 	}
 	return front.Detour{Network: r.network}

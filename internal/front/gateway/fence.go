@@ -3,84 +3,89 @@ package gateway
 import (
 	"context"
 	"errors"
-	"net"
 	"net/netip"
-	"slices"
 	"sync"
 	"time"
 
 	"larchway.example/larchway/internal/base/dest"
-	"larchway.example/larchway/internal/front"
+	"larchway.example/larchway/internal/base/recent"
 	"larchway.example/larchway/internal/front/names"
 )
 
 var errFenced = errors.New("a gateway's device cannot reach the gateway's machine or its networks")
 
-// subnetsLast is how long the machine's addresses are trusted. To ask for them takes too long for each datagram.
-const subnetsLast = time.Second
-
-var (
-	// notPublic has what netip.Addr takes for public although it leads into the provider's network or the machine itself.
-	notPublic = []netip.Prefix{netip.MustParsePrefix("0.0.0.0/8"), netip.MustParsePrefix("100.64.0.0/10"), netip.MustParsePrefix("64:ff9b:1::/48")}
-	nat64     = netip.MustParsePrefix("64:ff9b::/96")
+const (
+	// A router can be given a site's address, and a site that did not answer can come back.
+	outsideLasts, doubtLasts = 2 * time.Minute, 5 * time.Second
+	keptFindings             = 512
 )
 
-// A fence keeps devices' direct traffic from the gateway's machine and its networks. A direct
-// connection is the gateway's own, and so would pass any firewall that trusts this machine.
+// A fence keeps one device's direct traffic from the gateway's machine and its networks. A direct connection is the
+// gateway's own, and so would pass any firewall that trusts this machine. See journal/gateway-fence.md.
+//
+// Devices do not share findings, since a quick one would show that another device had been there.
 type fence struct {
-	list func() ([]net.Addr, error) // of the machine's addresses
+	home *home
 
-	mu      sync.Mutex
-	subnets []netip.Prefix
-	readAt  time.Time
+	mu       sync.Mutex
+	findings recent.Map[netip.AddrPort, *finding]
 }
 
-// around restricts the network outside the tunnel.
-func (f *fence) around(direct front.Direct) front.Direct {
-	byRule := direct.Permit
-	direct.Permit = func(ctx context.Context, to dest.Addr, addr netip.Addr) error {
-		if err := byRule(ctx, to, addr); err != nil {
-			return err
-		}
-		return f.check(addr)
-	}
-	return direct
+// A finding is the result of probing a destination.
+type finding struct {
+	made    chan struct{} // closed once the rest is set
+	outside bool
+	expires time.Time
 }
 
-func (f *fence) check(addr netip.Addr) error {
-	addr = addr.WithZone("").Unmap()
-	if nat64.Contains(addr) {
-		addr, _ = netip.AddrFromSlice(addr.AsSlice()[12:])
+func (f *finding) isStale() bool {
+	select {
+	case <-f.made:
+		return time.Now().After(f.expires)
+	default:
+		return false
 	}
-	if !addr.IsGlobalUnicast() || addr.IsPrivate() || names.IsStandIn(addr) {
-		return errFenced
-	}
-	subnets, err := f.ownSubnets()
-	if err != nil {
-		return err
-	}
-	holds := func(p netip.Prefix) bool { return p.Contains(addr) }
-	if slices.ContainsFunc(notPublic, holds) || slices.ContainsFunc(subnets, holds) {
+}
+
+// Refuse implements core.Fence.
+func (f *fence) Refuse(addr netip.Addr) error {
+	addr = dest.BehindNAT64(addr.WithZone("").Unmap())
+	if !dest.IsGlobal(addr) || names.IsStandIn(addr) || dest.Covers(f.home.networks.get().subnets, addr) {
 		return errFenced
 	}
 	return nil
 }
 
-func (f *fence) ownSubnets() ([]netip.Prefix, error) {
+// IsOutside implements core.Fence.
+func (f *fence) IsOutside(ctx context.Context, to netip.AddrPort) bool {
+	if f.home.mayHave(dest.BehindNAT64(to.Addr().WithZone("").Unmap())) {
+		return false
+	}
+	found := f.probe(to)
+	select {
+	case <-found.made:
+		return found.outside
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// probe returns a finding that is fresh, or is being made.
+func (f *fence) probe(to netip.AddrPort) *finding {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if time.Since(f.readAt) < subnetsLast {
-		return f.subnets, nil
+	if found, ok := f.findings.Get(to); ok && !found.isStale() {
+		return found
 	}
-	addrs, err := f.list()
-	if err != nil {
-		return nil, err
-	}
-	f.subnets, f.readAt = nil, time.Now()
-	for _, addr := range addrs {
-		if subnet, err := netip.ParsePrefix(addr.String()); err == nil {
-			f.subnets = append(f.subnets, subnet)
+	found := &finding{made: make(chan struct{})}
+	f.findings.Put(to, found, keptFindings)
+	go func() {
+		defer close(found.made)
+		found.outside = liesBeyond(f.home.routers.get(), to)
+		found.expires = time.Now().Add(doubtLasts)
+		if found.outside {
+			found.expires = time.Now().Add(outsideLasts)
 		}
-	}
-	return f.subnets, nil
+	}()
+	return found
 }

@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
 	"net/netip"
 	"path/filepath"
 	"slices"
@@ -41,6 +40,7 @@ const (
 type Gateway struct {
 	dir       string
 	routing   core.Config
+	home      *home
 	wireguard *wireguard.Device
 	toDevices *pipeEnd
 	running   sync.WaitGroup
@@ -75,8 +75,7 @@ func Open(ctx context.Context, dir string, listen netip.AddrPort, routing core.C
 	if err != nil {
 		return nil, err
 	}
-	routing.Guard = (&fence{list: net.InterfaceAddrs}).around
-	g := &Gateway{dir: dir, routing: routing, members: map[netip.Addr]*member{}}
+	g := &Gateway{dir: dir, routing: routing, home: newHome(), members: map[netip.Addr]*member{}}
 	g.toDevices = newPipeEnd(sharedQueue, conn.IdealBatchSize, g.receive)
 	// Its log would have the devices' addresses.
 	g.wireguard = wireguard.NewDevice(g.toDevices, bindFor(listen.Addr()), wireguard.NewLogger(wireguard.LogLevelSilent, ""))
@@ -164,7 +163,7 @@ func (g *Gateway) run(ctx context.Context, c *client.Client, m *member) {
 		own := core.New(g.routing)
 		own.Attach(c)
 		dir := filepath.Join(g.dir, "devices", strconv.Itoa(int(m.Number)))
-		if err := own.ServeRemote(ctx, pipe, mtu, dir); err != nil {
+		if err := own.ServeRemote(ctx, pipe, mtu, dir, &fence{home: g.home}); err != nil {
 			g.routing.Log.Printf("the device %q is not served: %v", m.Name, err)
 		}
 	})
@@ -185,6 +184,7 @@ func (g *Gateway) reload() {
 
 // apply makes WireGuard's peers those that the registry lists.
 func (g *Gateway) apply(registry *Registry) error {
+	g.home.setEndpoints(registry.endpoints())
 	var settings strings.Builder
 	if !bytes.Equal(registry.Key, g.key) {
 		fmt.Fprintf(&settings, "private_key=%x\n", registry.Key)

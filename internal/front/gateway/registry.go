@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/ecdh"
 	"crypto/rand"
@@ -46,6 +47,8 @@ type Device struct {
 	Number    Number    `json:"number"`
 	PublicKey []byte    `json:"public_key"`
 	Added     time.Time `json:"added"`
+	// Endpoint is the one in its file. Release 0.5 did not keep it.
+	Endpoint string `json:"endpoint,omitempty"`
 }
 
 // Load reads the registry in a state folder. Its error matches fs.ErrNotExist if there is none.
@@ -122,6 +125,9 @@ func (r *Registry) Add(name, endpoint string, now time.Time) (file string, err e
 		return "", fmt.Errorf("a gateway has at most %d devices; remove one first", MaxDevices)
 	}
 	if endpoint != "" {
+		for i, d := range r.Devices {
+			r.Devices[i].Endpoint = cmp.Or(d.Endpoint, r.Endpoint)
+		}
 		r.Endpoint, err = parseEndpoint(endpoint)
 		if err != nil {
 			return "", err
@@ -135,7 +141,7 @@ func (r *Registry) Add(name, endpoint string, now time.Time) (file string, err e
 		return "", err
 	}
 	key := newKey()
-	device := Device{Name: name, Number: r.freeNumber(), PublicKey: key.PublicKey().Bytes(), Added: now.UTC().Truncate(time.Second)}
+	device := Device{Name: name, Endpoint: r.Endpoint, Number: r.freeNumber(), PublicKey: key.PublicKey().Bytes(), Added: now.UTC().Truncate(time.Second)}
 	r.Devices = append(r.Devices, device)
 	return deviceFile(device.Number, key, own.PublicKey(), r.Endpoint), nil
 }
@@ -148,6 +154,16 @@ func (r *Registry) Remove(name string) error {
 	}
 	r.Devices = slices.Delete(r.Devices, i, i+1)
 	return nil
+}
+
+// endpoints returns each HOST:PORT at which a device reaches the gateway.
+func (r *Registry) endpoints() []string {
+	all := []string{r.Endpoint}
+	for _, d := range r.Devices {
+		all = append(all, d.Endpoint)
+	}
+	slices.Sort(all)
+	return slices.Compact(all)
 }
 
 func (r *Registry) find(name string) int {

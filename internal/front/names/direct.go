@@ -37,7 +37,7 @@ func (r *Resolver) LookUpDirect(ctx context.Context, name string) ([]netip.Addr,
 		lookUp = r.lookUpAsked
 	}
 	addrs, err := lookUp(ctx, name, false)
-	if r.LANs != nil && slices.ContainsFunc(addrs, isPrivate) {
+	if r.LANs != nil && slices.ContainsFunc(addrs, dest.IsPrivate) {
 		r.noteNear(name)
 	}
 	return r.deciding(name, addrs), err

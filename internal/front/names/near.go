@@ -62,7 +62,7 @@ func (r *Resolver) nearOnes(name string, addrs []netip.Addr) (near []netip.Addr)
 	if slices.ContainsFunc(addrs, func(addr netip.Addr) bool { return r.Rules.ListedNameStrays(name, addr) }) {
 		return nil
 	}
-	if slices.ContainsFunc(addrs, isPrivate) && slices.ContainsFunc(addrs, isPublic) && !slices.ContainsFunc(addrs, r.LANs.IsNear) && !slices.ContainsFunc(addrs, r.isOwn) {
+	if slices.ContainsFunc(addrs, dest.IsPrivate) && slices.ContainsFunc(addrs, isPublic) && !slices.ContainsFunc(addrs, r.LANs.IsNear) && !slices.ContainsFunc(addrs, r.isOwn) {
 		return nil // a site with a stray private record
 	}
 	for _, addr := range addrs {
@@ -94,7 +94,7 @@ func (r *Resolver) directOnes(ctx context.Context, addrs []netip.Addr) (ipv4 []n
 	return ipv4
 }
 
-func isPublic(addr netip.Addr) bool { return addr.IsGlobalUnicast() && !isPrivate(addr) }
+func isPublic(addr netip.Addr) bool { return addr.IsGlobalUnicast() && !dest.IsPrivate(addr) }
 
 func (r *Resolver) isOwn(addr netip.Addr) bool {
 	return addr.IsGlobalUnicast() && r.Bypass != nil && r.Bypass.IsOwn(addr)
@@ -103,7 +103,7 @@ func (r *Resolver) isOwn(addr netip.Addr) bool {
 // isReachedByAddress reports whether a host is on the machine's own networks, or private and direct.
 func (r *Resolver) isReachedByAddress(addr netip.Addr) bool {
 	action, _ := r.rule(dest.Addr{IP: addr})
-	return action == rules.Direct && isPrivate(addr) || r.LANs.IsNear(addr)
+	return action == rules.Direct && dest.IsPrivate(addr) || r.LANs.IsNear(addr)
 }
 
 // KeepsFromGuests reports whether the client must not dial an address of a direct name for a guest, which would get past

@@ -41,7 +41,7 @@ func (r *Resolver) Vet(reply []byte) []byte {
 			records = append(records, record.Body)
 		}
 	}
-	if skipped && q.forAddresses() || slices.ContainsFunc(addrs, r.misleads) || slices.ContainsFunc(addrs, isPrivate) && r.mayBeBehindExit(q.name, addrs) {
+	if skipped && q.forAddresses() || slices.ContainsFunc(addrs, r.misleads) || slices.ContainsFunc(addrs, dest.IsPrivate) && r.mayBeBehindExit(q.name, addrs) {
 		return r.standInReply(&q, true)
 	}
 	r.siblings.note(q.name, addrs)
@@ -74,10 +74,10 @@ func (r *Resolver) reveals(record dnsmessage.Resource) bool {
 func (r *Resolver) misleads(addr netip.Addr) bool {
 	addr = addr.Unmap()
 	action, _ := r.rule(dest.Addr{IP: addr})
-	return action == rules.Block || action == rules.Direct && addr.IsGlobalUnicast() && !isPrivate(addr) || IsStandIn(addr)
+	return action == rules.Block || action == rules.Direct && addr.IsGlobalUnicast() && !dest.IsPrivate(addr) || IsStandIn(addr)
 }
 
-func (r *Resolver) mayMislead(addr netip.Addr) bool { return r.misleads(addr) || isPrivate(addr) }
+func (r *Resolver) mayMislead(addr netip.Addr) bool { return r.misleads(addr) || dest.IsPrivate(addr) }
 
 // mayBeBehindExit reports whether a name with private addresses may be that of a host which the exit serves,
 // as in an office. Otherwise it is the user's own, which only its address can reach. The exit tells only of IPv4.
@@ -89,7 +89,3 @@ func (r *Resolver) mayBeBehindExit(name string, addrs []netip.Addr) bool {
 		return addr.Is6() && (r.Bypass == nil || !r.Bypass.IsOfTheNetwork(addr))
 	}))
 }
-
-func isPrivate(addr netip.Addr) bool { return addr.IsPrivate() || sharedRange.Contains(addr.Unmap()) }
-
-var sharedRange = netip.MustParsePrefix("100.64.0.0/10") // of carriers' NATs and of overlay networks

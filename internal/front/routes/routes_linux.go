@@ -9,6 +9,8 @@ import (
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
+
+	"larchway.example/larchway/internal/base/dest"
 )
 
 const (
@@ -38,13 +40,19 @@ type family struct {
 }
 
 var families = []family{
-	{unix.AF_INET, netip.MustParseAddr("192.0.0.6"), // from the range for such uses, RFC 7335
-		prefixes("10.0.0.0/8", "100.64.0.0/10", "169.254.0.0/16", "172.16.0.0/12", "192.168.0.0/16", "224.0.0.0/4", "255.255.255.255/32")},
-	{unix.AF_INET6, netip.MustParseAddr("fd4c:6172:6368::1"), prefixes("fc00::/7", "fe80::/10", "ff00::/8")},
+	{unix.AF_INET, netip.MustParseAddr("192.0.0.6"), localOfLength(32)}, // from the range for such uses, RFC 7335
+	{unix.AF_INET6, netip.MustParseAddr("fd4c:6172:6368::1"), localOfLength(128)},
+}
+
+// localOfLength returns the private and the link's ranges whose addresses have so many bits.
+func localOfLength(bits int) []netip.Prefix {
+	local := slices.DeleteFunc(slices.Concat(dest.PrivateRanges, dest.LinkRanges), func(p netip.Prefix) bool { return p.Addr().BitLen() != bits })
+	slices.SortFunc(local, netip.Prefix.Compare)
+	return local
 }
 
 // privateRanges are the local ones that a router forwards, and so an exit may serve.
-var privateRanges = slices.DeleteFunc(slices.Concat(families[0].local, families[1].local), func(p netip.Prefix) bool { return !p.Addr().IsGlobalUnicast() })
+var privateRanges = dest.PrivateRanges
 
 func isPrivate(subnet netip.Prefix) bool {
 	return slices.ContainsFunc(privateRanges, func(p netip.Prefix) bool { return p.Bits() <= subnet.Bits() && p.Overlaps(subnet) })

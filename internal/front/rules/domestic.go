@@ -14,6 +14,8 @@ import (
 
 	"golang.org/x/net/idna"
 	"golang.org/x/net/publicsuffix"
+
+	"larchway.example/larchway/internal/base/dest"
 )
 
 // A list of domestic sites is written by someone other than the user, so it may not be so wide that it amounts to
@@ -48,24 +50,8 @@ func isForeignWhole(domain string) bool {
 	return !isCountrys && !slices.Contains(regional, spelt)
 }
 
-// unrouted are the ranges that lead to the user's own machine or networks, or nowhere.
-var unrouted = func() (list []netip.Prefix) {
-	for text := range strings.FieldsSeq(`0.0.0.0/8 10.0.0.0/8 100.64.0.0/10 127.0.0.0/8 169.254.0.0/16 172.16.0.0/12
-		192.168.0.0/16 224.0.0.0/3 ::/3 4000::/2 8000::/1`) {
-		list = append(list, netip.MustParsePrefix(text))
-	}
-	return list
-}()
-
 func isUnrouted(p netip.Prefix) bool {
-	return slices.ContainsFunc(unrouted, func(u netip.Prefix) bool { return u.Bits() <= p.Bits() && u.Contains(p.Addr()) })
-}
-
-func isUnroutedAddr(addr netip.Addr) bool {
-	if nat64.Contains(addr) {
-		addr = netip.AddrFrom4([4]byte(addr.AsSlice()[12:]))
-	}
-	return isUnrouted(netip.PrefixFrom(addr, addr.BitLen()))
+	return slices.ContainsFunc(dest.UnroutedRanges, func(u netip.Prefix) bool { return u.Bits() <= p.Bits() && u.Contains(p.Addr()) })
 }
 
 // A Domestic is a list of domestic sites that is within those bounds.
@@ -93,7 +79,7 @@ func (s *Set) fallback() *Set {
 // It must then be tunnelled, even if that address would go direct. Anybody can register a name under a listed
 // top-level domain and point it at the user's router, and a censor's forged answer is often such an address too.
 func (s *Set) ListedNameStrays(name string, addr netip.Addr) bool {
-	if !isUnroutedAddr(addr.WithZone("").Unmap()) {
+	if !dest.Covers(dest.UnroutedRanges, dest.BehindNAT64(addr.WithZone("").Unmap())) {
 		return false
 	}
 	_, _, isOwn := s.findOwnName(name)
@@ -131,7 +117,7 @@ func (d *Domestic) addRange(p netip.Prefix) error {
 	if err := checkWidth(p); err != nil {
 		return err
 	}
-	if slices.ContainsFunc(unrouted, p.Overlaps) {
+	if slices.ContainsFunc(dest.UnroutedRanges, p.Overlaps) {
 		return fmt.Errorf("%v has private or reserved addresses", p)
 	}
 	d.Ranges++
@@ -256,7 +242,7 @@ func (d *Draft) addRange(p netip.Prefix) error {
 	if err := checkWidth(p); err != nil {
 		return err
 	}
-	if slices.ContainsFunc(unrouted, p.Overlaps) {
+	if slices.ContainsFunc(dest.UnroutedRanges, p.Overlaps) {
 		return fmt.Errorf("%v has private or reserved addresses among others; give the public parts of it", p)
 	}
 	d.patterns[p.String()] = true

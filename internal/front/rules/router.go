@@ -40,12 +40,17 @@ func (r *Router) Permit(ctx context.Context, to dest.Addr, addr netip.Addr) erro
 	case Block:
 		return front.ErrBlocked
 	case Tunnel:
-		if a, ok := ctx.Value(associationKey{}).(*association); ok {
-			return front.Detour{Network: &a.tunnel}
-		}
-		return front.Detour{Network: r.Tunnel}
+		return r.Detour(ctx)
 	}
 	return nil
+}
+
+// Detour returns the error that hands the direct connection or datagram with this context to the tunnel.
+func (r *Router) Detour(ctx context.Context) error {
+	if a, ok := ctx.Value(associationKey{}).(*association); ok {
+		return front.Detour{Network: &a.tunnel}
+	}
+	return front.Detour{Network: r.Tunnel}
 }
 
 func (r *Router) match(to dest.Addr) Action {

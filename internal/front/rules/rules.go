@@ -271,17 +271,14 @@ func (s *Set) ForAddressesOf(to dest.Addr) *Set {
 // findAddress passes over ranges whose prefixes have fewer bits than least.
 func (s *Set) findAddress(addr netip.Addr, least int) (action Action, found bool) {
 	action, found = s.findRange(addr, least)
-	if nat64.Contains(addr) {
-		behind, ok := s.findRange(netip.AddrFrom4([4]byte(addr.AsSlice()[12:])), least)
+	if inner := dest.BehindNAT64(addr); inner != addr {
+		behind, ok := s.findRange(inner, least)
 		if ok && behind.strictness() > action.strictness() {
 			return behind, true
 		}
 	}
 	return action, found
 }
-
-// nat64 is the well-known prefix of RFC 6052. Its addresses end with the IPv4 ones that they lead to.
-var nat64 = netip.MustParsePrefix("64:ff9b::/96")
 
 func (s *Set) findRange(addr netip.Addr, least int) (action Action, found bool) {
 	for _, bits := range slices.Backward(s.lengths) {
