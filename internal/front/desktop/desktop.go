@@ -78,6 +78,7 @@ type App struct {
 
 	mu       sync.Mutex // held through each change
 	settings settings
+	borrowed bool  // the app has set the system's proxy, and not put it back
 	failure  error // why the settings are not in force
 }
 
@@ -96,7 +97,7 @@ func Start(dir string, system System) (*App, error) {
 	}
 	a.quitting, a.quit = context.WithCancel(context.Background())
 	a.tunnel.choose(a.settings)
-	a.apply()
+	a.apply(true)
 	a.publish()
 
 	page := status.NewServer(a.Status, "", a.Key)
@@ -220,24 +221,25 @@ func (a *App) Change(ctx context.Context, c status.AppChange) error {
 	}
 	a.tunnel.choose(a.settings)
 	if c.Link != nil || c.On != nil || c.SystemProxy != nil || c.PlainTCP != nil || c.NoDNSAdvice != nil {
-		a.apply()
+		a.apply(c.On != nil || c.SystemProxy != nil || !a.borrowed)
 		err = errors.Join(err, a.failure)
 	}
 	a.publish()
 	return errors.Join(err, a.saveSettings())
 }
 
-// apply makes the tunnel and the system's proxy follow the settings.
-func (a *App) apply() {
+// apply makes the tunnel and the system's proxy follow the settings. Without retake, a proxy that another program has set since the app's stays.
+func (a *App) apply(retake bool) {
 	var tunnelErr, proxyErr error
 	if a.settings.On && a.tunnel.hasLink() {
 		tunnelErr = a.tunnel.start()
 	}
-	if a.settings.On && a.settings.SystemProxy && a.tunnel.running() {
-		proxyErr = a.systemProxy().take()
-	} else {
+	if !a.wantsProxy() {
 		proxyErr = a.systemProxy().restore()
+	} else if retake {
+		proxyErr = a.systemProxy().take()
 	}
+	a.borrowed = a.wantsProxy() && proxyErr == nil
 	if !a.settings.On {
 		a.tunnel.stop()
 	}
@@ -247,9 +249,14 @@ func (a *App) apply() {
 	a.failure = errors.Join(tunnelErr, proxyErr)
 }
 
+func (a *App) wantsProxy() bool { return a.settings.On && a.settings.SystemProxy && a.tunnel.running() }
+
 func (a *App) review() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if !a.borrowed && !a.wantsProxy() { // another program may have put the app's address back
+		_ = a.systemProxy().restore() // the next change reports a failure
+	}
 	a.publish()
 }
 

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"larchway.example/larchway/internal/base/statefile"
 )
@@ -19,10 +20,12 @@ type Proxy struct {
 	Script string `json:"script"` // the address of a PAC file
 }
 
-// A Proxy's Flags. Two more turn on its script and the search for one, which would both outrank its server.
+// A Proxy's Flags. Its script and the search for one would both outrank its server.
 const (
 	useDirect = 1 << iota
 	useServer
+	useScript
+	seekScript
 )
 
 // bypass has no pattern such as the usual "127.*", which would also match the name 127.censor.example.
@@ -40,8 +43,9 @@ type systemProxy struct {
 // A loan is what formerFile holds.
 type loan struct {
 	// Servers are the addresses that the app has set. It may have another after a crash.
-	Servers []string         `json:"servers"`
-	Former  map[string]Proxy `json:"former"` // by connection
+	Servers []string `json:"servers"`
+	// Former is by connection. It outlasts the loan where another program has the setting, since that may put the app's back.
+	Former map[string]Proxy `json:"former"`
 }
 
 func newSystemProxy(dir string, system System, port int) systemProxy {
@@ -70,13 +74,14 @@ func (s systemProxy) take() error {
 	if err != nil {
 		return err
 	}
-	for connection, p := range current {
-		if !slices.Contains(l.Servers, p.Server) {
-			l.Former[connection] = p
-		}
-	}
 	if !slices.Contains(l.Servers, s.server) {
 		l.Servers = append(l.Servers, s.server)
+	}
+	for connection, p := range current {
+		if slices.Contains(l.Servers, p.Server) {
+			p = l.without(connection, p)
+		}
+		l.Former[connection] = p
 	}
 	if err := statefile.Save(s.path, fileVersion, l); err != nil {
 		return err
@@ -89,26 +94,53 @@ func (s systemProxy) take() error {
 	return err
 }
 
-// restore undoes take, in this run or an earlier one. A server that somebody else has set since then stays.
-func (s systemProxy) restore() error {
-	l, err := s.read()
-	if err != nil || len(l.Servers) == 0 {
-		return err
+// without returns a connection's former setting, with what others have changed in p beside the app's server.
+func (l loan) without(connection string, p Proxy) Proxy {
+	former, known := l.Former[connection]
+	if !known {
+		former.Flags = useDirect
 	}
-	current, err := s.system.Proxies()
-	for connection, p := range current {
-		if slices.Contains(l.Servers, p.Server) {
-			former, known := l.Former[connection]
-			if !known {
-				former = Proxy{Flags: useDirect, Script: p.Script}
-			}
-			err = errors.Join(err, s.system.SetProxy(connection, former))
+	former.Flags |= p.Flags & (useScript | seekScript)
+	former.Script = p.Script // the app never changes it
+	if p.Script == "" {
+		former.Flags &^= useScript
+	}
+	for host := range strings.SplitSeq(p.Bypass, ";") {
+		if !slices.Contains(strings.Split(bypass+";"+former.Bypass, ";"), host) {
+			former.Bypass = strings.Trim(former.Bypass+";"+host, ";")
 		}
 	}
+	return former
+}
+
+// restore undoes take, in this run or an earlier one. What somebody else has set since then stays.
+func (s systemProxy) restore() error {
+	l, err := s.read()
 	if err != nil {
 		return err
 	}
-	return errors.Join(s.system.SetStartOnce(false), os.Remove(s.path))
+	current, err := s.system.Proxies()
+	displaced, changed := map[string]Proxy{}, len(l.Servers) > 0
+	for connection, p := range current {
+		cameBack := p.Server == s.server && p.Bypass == bypass // from another program, and not typed by the user
+		if cameBack || slices.Contains(l.Servers, p.Server) {
+			err, changed = errors.Join(err, s.system.SetProxy(connection, l.without(connection, p))), true
+		} else if former, known := l.Former[connection]; known && former != p {
+			displaced[connection] = former
+		}
+	}
+	switch {
+	case !changed:
+		return nil
+	case err != nil:
+		return err
+	case len(displaced) > 0 && statefile.Save(s.path, fileVersion, loan{Former: displaced}) == nil:
+		return s.system.SetStartOnce(false)
+	}
+	if err = os.Remove(s.path); errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	return errors.Join(s.system.SetStartOnce(false), err)
 }
 
 // held reports whether every connection uses the app.
