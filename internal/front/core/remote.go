@@ -19,17 +19,24 @@ type Fence interface {
 	IsOutside(context.Context, netip.AddrPort) bool
 }
 
-// ServeRemote is Serve for the packets of one other machine, such as a gateway's device. This machine's own traffic
-// does not come to dev. It needs Attach and no OpenDevice, keeps the place of its stand-ins in dir, and closes dev.
-func (c *Core) ServeRemote(ctx context.Context, dev tun.Device, mtu int, dir string, fence Fence) error {
-	c.router.Direct = c.fenced(fence)
-	c.router.Searched = true
+// A Remote is another machine, such as a gateway's device.
+type Remote struct {
+	Packets tun.Device
+	MTU     int
+	Dir     string // for the place of its stand-ins
+	RollKey []byte // see device.Server
+	Fence   Fence
+}
+
+// ServeRemote is Serve for one other machine. It needs Attach and no OpenDevice, and closes r.Packets.
+func (c *Core) ServeRemote(ctx context.Context, r Remote) error {
+	c.router.Direct, c.router.Searched = c.fenced(r.Fence), true
 	c.names.Settings = withoutSearchList
-	c.names.KeepPlace(dir)
+	c.names.KeepPlace(r.Dir)
 	defer c.names.Close()
-	server := c.deviceServer(mtu)
-	server.Remote = true
-	return server.Serve(ctx, dev)
+	server := c.deviceServer(r.MTU)
+	server.Remote, server.RollKey = true, r.RollKey
+	return server.Serve(ctx, r.Packets)
 }
 
 func (c *Core) fenced(fence Fence) front.Direct {

@@ -55,11 +55,13 @@ type Server struct {
 	HTTP3 bool
 	// RollFile, if set, lists the open connections, so that the next Server can reset them after a crash.
 	RollFile string
+	// RollKey seals the entries of a Remote machine that could show its sites. Without it, those are left out.
+	RollKey []byte
 	// MaxConns returns the bound on TCP connections. Nil stands for front.MaxConns.
 	MaxConns func() int
 	// Displaced, if set, is called when a UDP socket is closed to make room for another.
 	Displaced func()
-	// Remote says that the applications are across a network, where a small buffer holds back a stream much sooner.
+	// Remote says that the applications are across a network, where a small buffer holds back a stream much sooner, and a reset can be lost.
 	Remote bool
 
 	stack    *stack.Stack
@@ -96,19 +98,25 @@ func (s *Server) Serve(ctx context.Context, dev tun.Device) error {
 	defer cancel()
 	link := newLink(dev, s.MTU)
 	defer link.flush()
-	stranded := s.roll.open(s.RollFile)
+	s.roll.cover = newCover(s.Remote, s.RollKey)
+	left := s.roll.open(s.RollFile)
 	defer s.roll.close()
 	if err := s.start(ctx, link); err != nil {
 		return fmt.Errorf("starting the network stack: %s", err)
 	}
 	failed := make(chan error, 1)
 	go func() { failed <- link.run(); cancel() }()
-	for _, pair := range stranded { // the stack answers each reply with a reset
-		_, _ = dev.Write([][]byte{append(make([]byte, headroom), Prod(pair.dst, pair.src)...)}, headroom) // or it learns when it next sends
-	}
 
-	<-ctx.Done()
+	for _, pair := range left {
+		if s.Remote {
+			link.stranded.add(pair, s.roll.enter(pair), len(left))
+		} else {
+			link.send(Prod(pair.dst, pair.src)) // the stack answers the reply with a reset
+		}
+	}
+	link.stranded.remind(ctx, link.send)
 	s.stop() // while the device can still carry the resets
+	link.stranded.remindAtLast(link.send)
 	if len(failed) > 0 {
 		return <-failed
 	}

@@ -37,6 +37,7 @@ type link struct {
 	flushed chan struct{} // closed when the writer has ended
 	// guestMSS is what fitted the link that was last reported too narrow for TCP, or zero.
 	guestMSS atomic.Uint32
+	stranded *stranded
 
 	mu     sync.Mutex
 	meters map[socketPair]*meter
@@ -46,15 +47,16 @@ type link struct {
 // An outgoing is a job for the writer. It has one field set, or none to end it.
 type outgoing struct {
 	pkt    *stack.PacketBuffer
-	update *meter // announce its window
-	reset  *meter // follow the stack's reset, if that may miss
-	retire *meter // it has seen its connection's last packet
+	update *meter  // announce its window
+	reset  *meter  // follow the stack's reset, if that may miss
+	retire *meter  // it has seen its connection's last packet
+	whole  *[]byte // a packet that is not the stack's
 }
 
 func newLink(dev tun.Device, mtu int) *link {
 	l := &link{
 		Endpoint: channel.New(0, uint32(mtu), ""), dev: dev,
-		out: make(chan outgoing, 64), flushed: make(chan struct{}), meters: map[socketPair]*meter{},
+		out: make(chan outgoing, 64), flushed: make(chan struct{}), meters: map[socketPair]*meter{}, stranded: newStranded(),
 	}
 	l.narrow = narrowLink{channel.New(0, uint32(min(mtu, ethernetMTU)), ""), l}
 	go l.write()
@@ -103,6 +105,8 @@ func (l *link) enqueue(job outgoing) bool {
 	}
 }
 
+func (l *link) send(packet []byte) { l.enqueue(outgoing{whole: &packet}) }
+
 func (l *link) write() {
 	defer close(l.flushed)
 	bufs := [][]byte{make([]byte, headroom+l.MTU())}
@@ -128,6 +132,8 @@ func (l *link) appendPacket(buf []byte, job outgoing) []byte {
 				return buf[:start]
 			}
 		}
+	case job.whole != nil:
+		return append(buf, *job.whole...)
 	case job.update != nil:
 		if m := job.update; l.meterOf(m.pair) == m {
 			return appendTCP(buf, m.pair.dst.Addr(), m.pair.src.Addr(), m.windowUpdate())
@@ -176,7 +182,9 @@ func (l *link) inject(p []byte) {
 	if !ok && !l.heedTooBig(p, protocol) {
 		return
 	}
-	if segment, from, to := tcpIn(p); segment != nil {
+	segment, from, to := tcpIn(p)
+	l.stranded.hear(socketPair{from, to}, segment)
+	if segment != nil {
 		l.clampMSS(p, segment)
 		if segment.Flags().Contains(header.TCPFlagSyn) {
 			l.noteScale(socketPair{from, to}, segment)

@@ -3,6 +3,7 @@ package device
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -281,6 +282,13 @@ func (m *meter) secondReset() header.TCP {
 		SrcPort: m.pair.dst.Port(), DstPort: m.pair.src.Port(), SeqNum: m.ours + uint32(m.acked), DataOffset: header.TCPMinimumSize, Flags: header.TCPFlagRst,
 	})
 	return segment
+}
+
+// mayWait reports whether the application has shown no sign of knowing the stream's end. It also returns the likeliest sequence numbers for a reset.
+func (m *meter) mayWait() (sequences []uint32, waits bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.Compact([]uint32{m.ours + uint32(m.sent), m.ours + uint32(m.acked)}), m.resetAt.IsZero() && m.acked <= m.finSent
 }
 
 // took counts n bytes as read, and tells the application once that makes real room.

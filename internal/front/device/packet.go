@@ -83,9 +83,13 @@ func ResetFor(packet []byte) []byte {
 	if answer == nil || answer.Flags()&(header.TCPFlagAck|header.TCPFlagRst) != header.TCPFlagAck {
 		return nil
 	}
+	return resetAt(to, from, answer.AckNumber())
+}
+
+func resetAt(from, to netip.AddrPort, seq uint32) []byte {
 	segment := make(header.TCP, header.TCPMinimumSize)
-	segment.Encode(&header.TCPFields{SrcPort: to.Port(), DstPort: from.Port(), SeqNum: answer.AckNumber(), DataOffset: header.TCPMinimumSize, Flags: header.TCPFlagRst})
-	return appendTCP(nil, to.Addr(), from.Addr(), segment)
+	segment.Encode(&header.TCPFields{SrcPort: from.Port(), DstPort: to.Port(), SeqNum: seq, DataOffset: header.TCPMinimumSize, Flags: header.TCPFlagRst})
+	return appendTCP(nil, from.Addr(), to.Addr(), segment)
 }
 
 // udpPayload returns a datagram's payload if its length and checksum are right.

@@ -1,20 +1,26 @@
 package device
 
 import (
+	"crypto/aes"
+	"crypto/cipher"
+	"encoding/base64"
 	"fmt"
 	"net/netip"
 	"os"
 	"strings"
 	"sync"
+
+	"larchway.example/larchway/internal/front/names"
 )
 
-// rollLine holds two addresses of any length.
-const rollLine = 96
+// pairLength holds two addresses of any length, and rollLine holds that when it is sealed.
+const pairLength, rollLine = 95, 168
 
 // A roll lists the open connections in a file, one to a line. It has to outlive only
 // a crash of the process, so it is never synced. One with no file lists nothing.
 type roll struct {
-	file *os.File
+	file  *os.File
+	cover *cover
 
 	mu    sync.Mutex
 	size  int64
@@ -25,7 +31,7 @@ type roll struct {
 func (r *roll) open(path string) (stranded []socketPair) {
 	text, _ := os.ReadFile(path) // as a rule there is none
 	for line := range strings.Lines(string(text)) {
-		from, to, _ := strings.Cut(strings.TrimSpace(line), " ")
+		from, to, _ := strings.Cut(r.cover.reveal(strings.TrimSpace(line)), " ")
 		src, _ := netip.ParseAddrPort(from)
 		if dst, _ := netip.ParseAddrPort(to); src.IsValid() && dst.IsValid() && src.Addr().Is4() == dst.Addr().Is4() {
 			stranded = append(stranded, socketPair{src, dst})
@@ -45,7 +51,7 @@ func (r *roll) enter(pair socketPair) (erase func()) {
 	} else {
 		r.size += rollLine
 	}
-	r.write(at, pair.src.String()+" "+pair.dst.String())
+	r.write(at, r.cover.line(pair))
 	return func() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
@@ -60,9 +66,52 @@ func (r *roll) write(at int64, text string) {
 	}
 }
 
+// close leaves the file for the next run if it still lists a connection.
 func (r *roll) close() {
-	if r.file != nil {
-		r.file.Close()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.file == nil {
+		return
+	}
+	r.file.Close()
+	if int64(len(r.blank))*rollLine == r.size {
 		os.Remove(r.file.Name())
 	}
+}
+
+// A cover keeps another machine's sites off this one's disk. A stand-in tells of none. A nil cover hides nothing.
+type cover struct {
+	aead cipher.AEAD // nil if there is no key
+}
+
+func newCover(needed bool, key []byte) *cover {
+	if !needed {
+		return nil
+	}
+	c := new(cover)
+	if block, err := aes.NewCipher(key); err == nil {
+		c.aead, _ = cipher.NewGCMWithRandomNonce(block) // it takes any block of AES
+	}
+	return c
+}
+
+func (c *cover) line(pair socketPair) string {
+	plain := pair.src.String() + " " + pair.dst.String()
+	switch {
+	case c == nil || names.IsStandIn(pair.dst.Addr()):
+		return plain
+	case c.aead == nil:
+		return ""
+	}
+	return base64.StdEncoding.EncodeToString(c.aead.Seal(nil, nil, fmt.Appendf(nil, "%-*s", pairLength, plain), nil))
+}
+
+// reveal undoes line, as far as the key allows.
+func (c *cover) reveal(line string) string {
+	sealed, err := base64.StdEncoding.DecodeString(line)
+	if err != nil || c == nil || c.aead == nil {
+		return line
+	}
+	plain, _ := c.aead.Open(nil, nil, sealed, nil) // another key's entry is empty
+	return strings.TrimSpace(string(plain))
 }

@@ -89,12 +89,14 @@ func (s *Server) accept(r *tcp.ForwarderRequest, serve func(*conn)) bool {
 	src, dst := endpoints(r.ID())
 	queue, meter := new(waiter.Queue), s.link.follow(socketPair{src, dst})
 	defer s.link.enqueue(outgoing{retire: meter})
-	defer s.roll.enter(meter.pair)()
+	erase := s.roll.enter(meter.pair)
 	ep, err := r.CreateEndpoint(queue)
 	r.Complete(err != nil)
 	if err != nil {
+		erase()
 		return false
 	}
+	defer s.leave(ep, meter, erase)
 	if !s.enter(&s.accepted) {
 		ep.Abort()
 		return false
@@ -109,4 +111,14 @@ func (s *Server) accept(r *tcp.ForwarderRequest, serve func(*conn)) bool {
 	defer c.repay()
 	serve(c)
 	return true
+}
+
+// leave takes a connection off the roll, unless it was broken off across a network that may have lost the reset.
+func (s *Server) leave(ep tcpip.Endpoint, m *meter, erase func()) {
+	sequences, waits := m.mayWait()
+	if s.Remote && waits && tcp.EndpointState(ep.State()) == tcp.StateError {
+		s.link.stranded.add(m.pair, erase, s.MaxConns(), sequences...)
+	} else {
+		erase()
+	}
 }

@@ -1,72 +1,131 @@
 package gateway
 
 import (
+	"cmp"
+	"iter"
 	"net"
 	"net/netip"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.zx2c4.com/wireguard/conn"
+	wireguard "golang.zx2c4.com/wireguard/device"
+
+	"larchway.example/larchway/internal/sys/udpio"
 )
 
-// bindFor returns WireGuard's sockets. The library's own always listen on every address.
-func bindFor(addr netip.Addr) conn.Bind {
-	if addr.IsUnspecified() {
-		return conn.NewStdNetBind()
-	}
-	return &oneAddress{addr: addr}
-}
-
-// oneAddress is a conn.Bind that listens on one of the machine's addresses.
-type oneAddress struct {
+// bind is WireGuard's socket. It never waits to send, so no device holds up another. See journal/gateway-socket.md.
+type bind struct {
 	addr   netip.Addr
-	socket atomic.Pointer[net.UDPConn]
+	socket atomic.Pointer[udpio.Conn]
 }
 
-// socketBuffer holds the bursts of many devices. The system may grant less.
-const socketBuffer = 7 << 20
-
-func (b *oneAddress) Open(port uint16) ([]conn.ReceiveFunc, uint16, error) {
-	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(b.addr, port)))
+func (b *bind) Open(port uint16) ([]conn.ReceiveFunc, uint16, error) {
+	socket, err := udpio.Listen(netip.AddrPortFrom(b.addr, port).String())
 	if err != nil {
 		return nil, 0, err
 	}
-	_ = socket.SetReadBuffer(socketBuffer)
+	udpio.AnswerAsDialled([]*udpio.Conn{socket})
 	b.socket.Store(socket)
-	receive := func(packets [][]byte, sizes []int, senders []conn.Endpoint) (int, error) {
-		size, from, err := socket.ReadFromUDPAddrPort(packets[0])
-		if err != nil {
-			return 0, err
-		}
-		sizes[0], senders[0] = size, &conn.StdNetEndpoint{AddrPort: from}
-		return 1, nil
-	}
-	return []conn.ReceiveFunc{receive}, socket.LocalAddr().(*net.UDPAddr).AddrPort().Port(), nil
+	r := new(receiver)
+	r.next, _ = iter.Pull(func(yield func([]udpio.Packet) bool) { // it ends when the socket is closed
+		r.failure = socket.Serve(func(batch []udpio.Packet) { yield(batch) })
+	})
+	return []conn.ReceiveFunc{r.receive}, socket.LocalAddr().Port(), nil
 }
 
-func (b *oneAddress) Close() error {
+// A receiver hands a socket's batches to WireGuard, which may have room for only part of one.
+type receiver struct {
+	next    func() ([]udpio.Packet, bool)
+	waiting []udpio.Packet
+	failure error
+}
+
+func (r *receiver) receive(packets [][]byte, sizes []int, senders []conn.Endpoint) (int, error) {
+	for open := true; len(r.waiting) == 0; {
+		r.waiting, open = r.next()
+		if !open {
+			return 0, cmp.Or(r.failure, net.ErrClosed)
+		}
+	}
+	n := min(len(r.waiting), len(packets))
+	var from *endpoint
+	for i, p := range r.waiting[:n] {
+		if from == nil || from.AddrPort != p.From {
+			from = newEndpoint(p.From)
+		}
+		sizes[i], senders[i] = copy(packets[i], p.Data), from
+	}
+	r.waiting = r.waiting[n:]
+	return n, nil
+}
+
+func (b *bind) Close() error {
 	if socket := b.socket.Swap(nil); socket != nil {
 		return socket.Close()
 	}
 	return nil
 }
 
-func (b *oneAddress) Send(packets [][]byte, to conn.Endpoint) error {
-	socket := b.socket.Load()
+func (b *bind) Send(packets [][]byte, to conn.Endpoint) error {
+	socket, device := b.socket.Load(), to.(*endpoint)
 	if socket == nil {
 		return net.ErrClosed
 	}
-	for _, p := range packets {
-		if _, err := socket.WriteToUDPAddrPort(p, to.(*conn.StdNetEndpoint).AddrPort); err != nil {
-			return err
-		}
+	isHandshake := len(packets) == 1 && packets[0][0] != wireguard.MessageTransportType
+	if !isHandshake {
+		packets = packets[:device.admit(len(packets), socket)]
 	}
-	return nil
+	batch := socket.Batch()
+	for _, p := range packets {
+		batch.Add(p, device.AddrPort)
+	}
+	return batch.Send()
 }
 
-func (*oneAddress) ParseEndpoint(text string) (conn.Endpoint, error) {
+func (*bind) ParseEndpoint(text string) (conn.Endpoint, error) {
 	addr, err := netip.ParseAddrPort(text)
-	return &conn.StdNetEndpoint{AddrPort: addr}, err
+	return newEndpoint(addr), err
 }
 
-func (*oneAddress) SetMark(uint32) error { return nil }
-func (*oneAddress) BatchSize() int       { return 1 }
+func (*bind) SetMark(uint32) error { return nil }
+func (*bind) BatchSize() int       { return conn.IdealBatchSize }
+
+const (
+	// assuredPackets may follow each of a device's own, however full the socket is.
+	assuredPackets = 16
+	// goneAfter is how long a device may leave packets unanswered. One that is there sends a keep-alive
+	// after 10 s. If that is lost, WireGuard asks it for a handshake after 15 s.
+	goneAfter = wireguard.KeepaliveTimeout + wireguard.RekeyTimeout + 2*time.Second
+)
+
+// An endpoint is where a device's packet came from. WireGuard keeps that of the last authentic
+// packet, so an endpoint's counts are of what has been sent since the device was last heard.
+type endpoint struct {
+	conn.StdNetEndpoint
+
+	mu    sync.Mutex
+	sent  int
+	since time.Time // of the first packet
+}
+
+func newEndpoint(addr netip.AddrPort) *endpoint {
+	return &endpoint{StdNetEndpoint: conn.StdNetEndpoint{AddrPort: addr}}
+}
+
+// admit returns how many of n packets may be sent. Those for a device that has left the LAN
+// stay in the socket's buffer for seconds, so silent devices together get only half of it.
+func (e *endpoint) admit(n int, socket *udpio.Conn) int {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.sent == 0 {
+		e.since = time.Now()
+	}
+	assured := max(0, assuredPackets-e.sent)
+	if n > assured && (time.Since(e.since) > goneAfter || socket.Crowded()) {
+		n = assured
+	}
+	e.sent += n
+	return n
+}

@@ -13,7 +13,6 @@ import (
 	"net/netip"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -23,7 +22,9 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"larchway.example/larchway/client"
+	"larchway.example/larchway/internal/base/statefile"
 	"larchway.example/larchway/internal/front/core"
+	"larchway.example/larchway/internal/front/names"
 )
 
 const (
@@ -48,6 +49,7 @@ type Gateway struct {
 	// Only Open and Serve use these.
 	key       []byte
 	complaint string // the last one about the registry
+	secret    []byte // for the rolls, or nil
 
 	mu      sync.Mutex
 	members map[netip.Addr]*member // by each of their addresses
@@ -75,10 +77,11 @@ func Open(ctx context.Context, dir string, listen netip.AddrPort, routing core.C
 	if err != nil {
 		return nil, err
 	}
+	routing.Services = names.OpenResolver
 	g := &Gateway{dir: dir, routing: routing, home: newHome(), members: map[netip.Addr]*member{}}
 	g.toDevices = newPipeEnd(sharedQueue, conn.IdealBatchSize, g.receive)
 	// Its log would have the devices' addresses.
-	g.wireguard = wireguard.NewDevice(g.toDevices, bindFor(listen.Addr()), wireguard.NewLogger(wireguard.LogLevelSilent, ""))
+	g.wireguard = wireguard.NewDevice(g.toDevices, &bind{addr: listen.Addr()}, wireguard.NewLogger(wireguard.LogLevelSilent, ""))
 	if err := g.listen(listen.Port(), registry); err != nil {
 		g.Close()
 		return nil, fmt.Errorf("serving WireGuard on %v: %w", listen, err)
@@ -99,7 +102,9 @@ func (g *Gateway) listen(port uint16, registry *Registry) error {
 
 // Serve carries the devices' traffic through c until ctx ends, and then resets their connections.
 func (g *Gateway) Serve(ctx context.Context, c *client.Client) {
+	g.holdSecret(ctx)
 	g.setStart(func(m *member) { g.run(ctx, c, m) })
+	g.startStranded()
 	reload := time.NewTicker(reloadEvery)
 	defer reload.Stop()
 	for ctx.Err() == nil {
@@ -160,10 +165,14 @@ func (g *Gateway) run(ctx context.Context, c *client.Client, m *member) {
 	}
 	g.running.Go(func() {
 		defer close(ended)
-		own := core.New(g.routing)
+		routing := g.routing
+		routing.RollFile = g.rollOf(m)
+		dir := filepath.Dir(routing.RollFile)
+		_ = statefile.MakeDir(dir) // a device is served without it
+		own := core.New(routing)
 		own.Attach(c)
-		dir := filepath.Join(g.dir, "devices", strconv.Itoa(int(m.Number)))
-		if err := own.ServeRemote(ctx, pipe, mtu, dir, &fence{home: g.home}); err != nil {
+		remote := core.Remote{Packets: pipe, MTU: mtu, Dir: dir, RollKey: g.rollKeyOf(m), Fence: &fence{home: g.home}}
+		if err := own.ServeRemote(ctx, remote); err != nil {
 			g.routing.Log.Printf("the device %q is not served: %v", m.Name, err)
 		}
 	})

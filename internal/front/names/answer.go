@@ -42,6 +42,9 @@ var openResolvers = func() (list []netip.Prefix) {
 	return list
 }()
 
+// OpenResolver is Cloudflare's. It is Resolver.Services where the user has no setting by which to name another.
+var OpenResolver = netip.MustParseAddrPort("1.1.1.1:53")
+
 // callServer matches the names by which STUN and TURN servers go. A program often asks one such
 // server by two names from one socket, and only real addresses let it show that server one port.
 var callServer = regexp.MustCompile(`(^|[-.])(stun|turns?|coturn)\d*[-.]`)

@@ -10,7 +10,6 @@ import (
 	"io"
 	"io/fs"
 	"log"
-	"net/netip"
 	"path/filepath"
 	"slices"
 	"time"
@@ -19,6 +18,7 @@ import (
 	"larchway.example/larchway/client/texts"
 	"larchway.example/larchway/internal/base/statefile"
 	"larchway.example/larchway/internal/front/core"
+	"larchway.example/larchway/internal/front/names"
 	"larchway.example/larchway/internal/front/rules"
 	"larchway.example/larchway/internal/front/sitelist"
 )
@@ -158,9 +158,6 @@ type excludedApps struct {
 	Packages []string `json:"packages"`
 }
 
-// openResolver is Cloudflare's. The app has no setting by which to name another.
-var openResolver = netip.MustParseAddrPort("1.1.1.1:53")
-
 // carry starts the client and the device's server, as far as they are wanted and not running.
 func (p *phone) carry(ctx context.Context) (err error) {
 	if p.link == "" || p.system.device == noDevice || p.serving != nil {
@@ -169,7 +166,7 @@ func (p *phone) carry(ctx context.Context) (err error) {
 	if p.keeper == nil && p.fetching != nil {
 		return nil // the fetch has the state folder, and its end leads here again
 	}
-	shared := core.New(core.Config{Rules: &p.rules, Services: openResolver, RollFile: filepath.Join(p.StateDir, rollFile), Log: p.Log})
+	shared := core.New(core.Config{Rules: &p.rules, Services: names.OpenResolver, RollFile: filepath.Join(p.StateDir, rollFile), Log: p.Log})
 	config := client.Config{Invite: p.link, StateDir: p.StateDir, PlainTCP: p.choices.PlainTCP, NoDNSAdvice: p.choices.NoDNSAdvice, OnEvent: p.news.After(p.OnEvent)}
 	if err := shared.OpenDevice(ctx, p.system, &config); err != nil {
 		return err

@@ -12,11 +12,13 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/net/dns/dnsmessage"
 	"golang.org/x/sync/errgroup"
 
 	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/front/gateway"
+	"larchway.example/larchway/internal/front/names"
 	"larchway.example/larchway/internal/lab/load"
 	"larchway.example/larchway/internal/lab/stockapp"
 	"larchway.example/larchway/internal/lab/testbed"
@@ -259,4 +261,49 @@ func TestAClientCarriesThousandsOfStreams(t *testing.T) {
 		})
 	}
 	opening.Wait()
+}
+
+func TestAReaderIsResetAfterItsGatewayHasCrashed(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	h := newHousehold(t, "clean")
+	phone := h.add("phone")[0]
+	reader := must(echoed(t.Context(), phone.DialContext, h.echo(h.bed.OriginHost, h.bed.OriginHost.Endpoint(0).String())))
+	time.Sleep(time.Second) // until the phone has nothing to send again
+	h.gateway.Kill()
+	testkit.Check(t, h.gateway.Start())
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for h.user(phone).Fetch(ctx) != nil && ctx.Err() == nil { // by which its app notices
+	}
+	_ = reader.SetDeadline(time.Now().Add(30 * time.Second))
+	if _, err := reader.Read(make([]byte, 1)); err == nil || errors.Is(err, io.EOF) || os.IsTimeout(err) {
+		t.Errorf("the connection ended with %v", err)
+	}
+}
+
+func TestADevicesQueriesForServicesAreAnsweredThroughTheTunnel(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	fleet, open := householdFleet, names.OpenResolver
+	fleet.ExitFlags = []string{"--allow-dest", open.Addr().String() + "/32"}
+	bed := bedtest.Fleet(t, "clean", fleet)
+	for _, exit := range bed.Exits { // each has a mock at that address, in its own namespace
+		if exit.Host.Namespace() == nil {
+			t.Skip("needs namespaces")
+		}
+		testkit.Check(t, exit.Host.Namespace().IP("address add %v dev lo", open.Addr()))
+		mock := must(exit.Host.ListenPacket("udp", open.String()))
+		t.Cleanup(func() { mock.Close() })
+		go testkit.ServeDNS(mock, func(dnsmessage.Question) netip.Addr { return netip.Addr{} })
+	}
+	c := must(newHouseholdBehind(t, bed).add("phone")[0].DialContext(t.Context(), "udp", "10.213.0.1:53"))
+	defer c.Close()
+	m := dnsmessage.Message{Questions: []dnsmessage.Question{{Name: dnsmessage.MustNewName("_sip._tcp.example.org."), Type: dnsmessage.TypeSRV, Class: dnsmessage.ClassINET}}}
+	must(c.Write(must(m.Pack())))
+	testkit.Check(t, c.SetDeadline(time.Now().Add(20*time.Second)))
+	reply := make([]byte, 512)
+	if testkit.Check(t, m.Unpack(reply[:must(c.Read(reply))])); m.RCode != dnsmessage.RCodeSuccess {
+		t.Error("the answer is", m.RCode)
+	}
 }

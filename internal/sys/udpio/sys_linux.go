@@ -53,6 +53,18 @@ func (c *Conn) StampArrivals() error {
 	return control(c.sys.raw, func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) })
 }
 
+// Crowded reports whether over half of the send buffer is taken, on systems that can tell.
+// Datagrams that wait for an absent host's link-layer address count too.
+func (c *Conn) Crowded() (crowded bool) {
+	_ = control(c.sys.raw, func(fd int) error {
+		taken, err := unix.IoctlGetInt(fd, unix.SIOCOUTQ)
+		size, sizeErr := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF)
+		crowded = errors.Join(err, sizeErr) == nil && taken > size/2
+		return nil
+	})
+	return crowded
+}
+
 // ForbidFragments sets IPv4's DF bit in every packet, on systems that allow it. Linux would
 // leave it out of those that it sends as a batch. A forged ICMP message then changes nothing.
 func (c *Conn) ForbidFragments() {

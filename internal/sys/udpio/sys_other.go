@@ -30,6 +30,9 @@ func (*Conn) Forget(netip.AddrPort) {}
 // StampArrivals does nothing on this system.
 func (c *Conn) StampArrivals() error { return nil }
 
+// Crowded reports false on this system.
+func (c *Conn) Crowded() bool { return false }
+
 // ForbidFragments does nothing on this system.
 func (c *Conn) ForbidFragments() {}
 
