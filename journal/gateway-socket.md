@@ -1,0 +1,20 @@
+# The gateway's socket
+
+## The problem
+
+The gateway used the WireGuard library's sockets on the wildcard address, and a plain socket of its own on any other. [Testers found four faults](bugs/the-gateways-sockets-failed-some-devices.md) in the two.
+`sys/udpio` already keeps addresses apart, answers from the dialled one, sends singly where a batch needs fragments, and never waits. So one bind on it replaces both. A coroutine turns its callback into WireGuard's pull, with no channel between them.
+
+## Devices that have left
+
+Not waiting is not enough. Linux holds up to 208 KiB for each neighbour that does not answer ARP, and charges that to the socket. An ordinary user's socket often has 416 KiB, so two departed phones could fill it, and everybody's packets would be dropped.
+
+| Option | Verdict |
+|---|---|
+| A larger buffer | It needs root or a changed `wmem_max`, and only raises the number of phones |
+| A socket for each device | They would share a port, and so receive as well. Not built |
+| Send nothing to a device that has been silent for a second | One that only receives datagrams is silent for 10 s at a time. Not built |
+| **Silent devices share half of the buffer, and get nothing after 17 s** | Each packet from a device assures it of 16. Handshakes always pass, and bring back one whose keep-alive was lost |
+
+The counts need no table. WireGuard keeps the endpoint of a peer's last authentic packet, so counts in that object begin again exactly when the device is heard.
+The cost falls on a device that only receives datagrams. It loses some while departed ones hold half of the buffer.
