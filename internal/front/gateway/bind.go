@@ -43,11 +43,12 @@ type receiver struct {
 }
 
 func (r *receiver) receive(packets [][]byte, sizes []int, senders []conn.Endpoint) (int, error) {
-	for open := true; len(r.waiting) == 0; {
-		r.waiting, open = r.next()
+	if len(r.waiting) == 0 {
+		batch, open := r.next()
 		if !open {
 			return 0, cmp.Or(r.failure, net.ErrClosed)
 		}
+		r.waiting = batch
 	}
 	n := min(len(r.waiting), len(packets))
 	var from *endpoint
