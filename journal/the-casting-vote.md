@@ -38,6 +38,7 @@ A change that is made while half of the exits are down is still on that half and
 
 - With two databases and just half of the exits, the one without the vote sells nothing. If the holder is dead too, nobody does until an exit returns or is retired.
 - A purge waits while half of the exits are down, even with one database, since a command can renew an account at a single exit.
-- With two exits, a change waits for the slower. When one goes silent, the first change waits up to 3 s for it, as it did before only for the first exit.
+- With two exits, a change waits for the slower. On a busy machine, with one exit near and one 100 ms away, the median change took 216 and 221 ms in two runs, where it had taken 136 and 109. With both near it took 4 to 7 ms, and had taken 6 to 12.
+- When one goes silent, the first change waits up to 3 s for it, as it did before only for the first exit.
 - Two databases that change accounts in turn pass the vote each time, which is one more commit and one more call to the exits.
 - An instance of release 0.5 knows of no vote. The rule holds once all are upgraded.
