@@ -30,6 +30,7 @@ const (
 // accepted is the exit's end of a channel.
 type accepted struct {
 	*channel
+	trial
 	serial uint64 // orders the channels by creation
 	// confirmed is set by the first sealed datagram. That proves the Hello
 	// fresh and its source address real, since its sender saw the Welcome.
@@ -86,7 +87,7 @@ func (l *Listener) welcome(h *hello) (_ []byte, ok bool) {
 		}
 		if h.doubts(c) {
 			c.doubted++
-			c.signal(kindPong, 0)
+			c.pong()
 			return nil, true
 		}
 	}
@@ -103,7 +104,11 @@ func (l *Listener) welcome(h *hello) (_ []byte, ok bool) {
 	defer l.mu.Unlock()
 	l.makeRoomLocked(ch.peer)
 	l.serial++
-	l.channels[ch.index] = &accepted{channel: ch, serial: l.serial, hello: h.data, welcome: welcome, greeted: true}
+	c := &accepted{channel: ch, serial: l.serial, hello: h.data, welcome: welcome, greeted: true}
+	if old := (*l.current.Load())[c.peer]; old != nil && old.addr == c.addr { // new keys do not mend a path
+		c.unfit.Store(old.unfit.Load())
+	}
+	l.channels[ch.index] = c
 	return welcome, true
 }
 
@@ -178,6 +183,7 @@ func (l *Listener) hasConflictingID(c *channel) bool {
 func (l *Listener) sweep() {
 	failing := map[uint16]bool{} // by relay
 	defer l.reviewIsolation(failing)
+	unfit := 0
 	for _, c := range l.channels {
 		if c.missesPongs() || c.greeted && !c.confirmed.Load() {
 			failing[c.peer] = true // it does not get the answers to its Hellos
@@ -192,6 +198,10 @@ func (l *Listener) sweep() {
 		if (*l.current.Load())[c.peer] == c {
 			limit = currentSeconds
 			c.served++
+			if l.probe(c) {
+				failing[c.peer] = true
+				unfit++
+			}
 			if l.tellUnheard(c) {
 				failing[c.peer] = true
 			}
@@ -200,6 +210,7 @@ func (l *Listener) sweep() {
 			l.drop(c)
 		}
 	}
+	l.unfit, l.wasUnfit = unfit, l.unfit
 }
 
 // tellUnheard is for a path that has failed towards the exit only. The relay would

@@ -277,6 +277,9 @@ func (r *dialReader) readSealed(c *channel, datagram []byte) bool {
 			}
 		case kindUnheard, kindPong:
 			c.unheard.Store(rec.kind == kindUnheard)
+			if len(rec.body) == len(probeBody) {
+				c.echo()
+			}
 		case kindBye:
 			r.dismissed(c)
 		}

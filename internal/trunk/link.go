@@ -141,6 +141,7 @@ func (d *Dialer) pingLocked(l *link) {
 	if d.cfg.Unsure {
 		flags = flagUnsure
 	}
+	flags |= flagEchoes
 	if l.watch.quiet > deadAfter && !c.unheard.Load() {
 		flags |= flagUnprompted
 	}

@@ -76,6 +76,8 @@ type Listener struct {
 	// callsRoll says that the last sweep made the idle trunks ping. It is that goroutine's too.
 	callsRoll bool
 	lateFor   int // the sweeps for which a late one still counts
+	// How many trunks were unfit at the last sweep, and at the one before; see probe.go.
+	unfit, wasUnfit int
 
 	done      chan struct{}
 	closeOnce sync.Once
@@ -129,7 +131,15 @@ func Listen(cfg ListenConfig, handler Handler) (*Listener, error) {
 func (l *Listener) Addr() netip.AddrPort { return l.conns[0].LocalAddr() }
 
 // Stats returns the counts so far.
-func (l *Listener) Stats() Stats { return l.counts.stats(len(*l.current.Load()), l.conns) }
+func (l *Listener) Stats() Stats {
+	fit := 0
+	for _, c := range *l.current.Load() {
+		if !c.unfit.Load() {
+			fit++
+		}
+	}
+	return l.counts.stats(fit, l.conns)
+}
 
 // Close tells the relays, and returns after the last call to the handler.
 func (l *Listener) Close() error {
@@ -156,13 +166,13 @@ type Batch struct {
 func (l *Listener) Batch() Batch { return Batch{*l.current.Load(), newOutbox(l.cfg.Loop)} }
 
 // Add copies a packet into the batch. It drops the packet and returns false if
-// the relay has no trunk, or the packet is longer than MaxPacket.
+// the relay has no fit trunk, or the packet is longer than MaxPacket.
 func (b Batch) Add(to Route, packet []byte) bool { return b.AddWith(steer.Governed, to, packet) }
 
 // AddWith is Add for a packet that needs some care of its relay.
 func (b Batch) AddWith(care steer.Care, to Route, packet []byte) bool {
 	c := b.current[to.Relay]
-	if c == nil || len(packet) > MaxPacket {
+	if c == nil || c.unfit.Load() || len(packet) > MaxPacket {
 		return false
 	}
 	b.out.add(c.channel, record{kindOf(care), to.Carrier, packet})
@@ -184,7 +194,7 @@ func (b Batch) Buffer() []byte { return b.out.nextSlot().buf[:MaxPacket] }
 // Sealing may be left to another core, and may outlast Send.
 func (b Batch) AddPlain(to Route, s Sealer, number uint64, plaintext []byte) bool {
 	c := b.current[to.Relay]
-	if c == nil || len(plaintext) > MaxPacket {
+	if c == nil || c.unfit.Load() || len(plaintext) > MaxPacket {
 		return false
 	}
 	b.out.addPlain(c.channel, lateSeal{s, number, to.Carrier}, plaintext)
@@ -263,13 +273,22 @@ func (r *listenReader) readSealed(c *accepted, datagram []byte) bool {
 			r.deliver()
 			r.handler.Closed(route)
 		case kindPing:
-			if len(rec.body) > 0 {
-				c.flags.Store(uint32(rec.body[0]))
-			}
-			c.signal(kindPong, 0)
+			c.hearPing(rec.body)
 		}
 	}
 	return true
+}
+
+func (c *accepted) hearPing(body []byte) {
+	switch {
+	case len(body) == 0:
+	case body[0]&flagIsEcho != 0:
+		c.hearEcho()
+		return
+	default:
+		c.flags.Store(uint32(body[0]))
+	}
+	c.pong()
 }
 
 func (r *listenReader) deliver() {

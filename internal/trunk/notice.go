@@ -11,7 +11,7 @@ import (
 
 // Notify sends a notice of at most MaxPacket bytes to the relay of a route.
 func (l *Listener) Notify(to Route, notice []byte) {
-	if c := (*l.current.Load())[to.Relay]; c != nil {
+	if c := (*l.current.Load())[to.Relay]; c != nil && !c.unfit.Load() {
 		c.signal(kindNotice, to.Carrier, notice...)
 	}
 }

@@ -128,6 +128,7 @@ type tap struct {
 	toExit, toRelay [][]byte
 	oneWay          atomic.Bool // it passes nothing to the exit
 	mute            atomic.Bool // or nothing from it
+	narrow          atomic.Bool // or no long datagram from it
 }
 
 func startTap(t *testing.T) *tap {
@@ -140,7 +141,7 @@ func startTap(t *testing.T) *tap {
 			switch {
 			case d.From == p.exit:
 				p.toRelay = append(p.toRelay, bytes.Clone(d.Data))
-				if !p.mute.Load() {
+				if !p.mute.Load() && (!p.narrow.Load() || len(d.Data) < 1200) {
 					_ = p.WriteTo(d.Data, p.relay)
 				}
 			case !p.exits[d.From]:

@@ -76,6 +76,8 @@ const (
 	flagUnsure = 1 << iota
 	flagSure
 	flagUnprompted // its sender has not heard the exit lately, so it shows only one direction to work
+	flagEchoes     // its sender answers probes
+	flagIsEcho     // it is such an answer, and needs no pong
 )
 
 // A record is the unit inside a sealed datagram:
