@@ -158,6 +158,9 @@ func (x *Exit) offerTakeover(now session.Time, e *entry, ask *join.Hello, accoun
 // refuse gives the exit's own reasons for not accepting a Hello that is in order.
 func (x *Exit) refuse(e *entry, h *join.Hello, account fleet.Account) (join.Welcome, bool) {
 	load := x.admissionLoad()
+	if x.family.keepsPlaceFor(account.ID) {
+		load.Sessions = x.stats.sessions.Load()
+	}
 	switch {
 	case !e.ledger.Opens(h):
 		return join.Welcome{}, false
@@ -175,7 +178,7 @@ func (x *Exit) refuse(e *entry, h *join.Hello, account fleet.Account) (join.Welc
 func (x *Exit) admissionLoad() admission.Load {
 	return admission.Load{
 		Draining: x.draining(), CatchingUp: !x.env.Fleet.Ready(), Pressure: x.memory.pressure(),
-		Sessions: x.stats.sessions.Load(), Capacity: x.capacity(), Strained: x.strained(), Saturated: x.saturated(),
+		Sessions: x.stats.sessions.Load() + x.family.unmovedCount.Load(), Capacity: x.capacity(), Strained: x.strained(), Saturated: x.saturated(),
 		Faltered: int64(x.now()) < x.overload.falteredTo.Load(), Passing: x.passing.Load(),
 	}
 }

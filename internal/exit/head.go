@@ -26,6 +26,9 @@ type olders struct {
 	ways   map[way]*older
 	// awaited are claimed by processes that have yet to turn to this head.
 	awaited map[join.SessionID]bool
+	// unmoved counts the sessions here that the head has yet to replace, by account and in all.
+	unmoved      map[fleet.AccountID]int64
+	unmovedCount atomic.Int64
 }
 
 type owner struct {
@@ -203,6 +206,7 @@ func (o *older) hear(r olderReport) {
 	}
 	t.mu.Unlock()
 	x.memory.share(t.total().Memory)
+	x.countUnmoved()
 	if r.WantsPorts {
 		loan, rests := x.egress.LendPorts()
 		o.link.SendJSON(kindRests, rests)
@@ -251,6 +255,7 @@ func (o *older) Ended(moved bool) {
 	t.count.Store(int32(len(t.all)))
 	t.mu.Unlock()
 	o.x.memory.share(t.total().Memory)
+	o.x.countUnmoved()
 }
 
 // dismiss has the older processes stop at once, and waits for their last reports. They could not outlive the head anyway.
@@ -274,6 +279,8 @@ func (t *olders) forget() (ids []byte) {
 	clear(t.all)
 	clear(t.owners)
 	clear(t.ways)
+	clear(t.unmoved)
+	t.unmovedCount.Store(0)
 	t.count.Store(0)
 	return ids
 }

@@ -153,3 +153,39 @@ func (x *Exit) displaceAbandoned(a fleet.Account, isNew bool) (inDoubt bool) {
 	}
 	return inDoubt
 }
+
+// countUnmoved finds the older processes' sessions that count against max-sessions. A client
+// that has started its next session here, or has one in several processes, takes one place.
+func (x *Exit) countUnmoved() {
+	type use struct {
+		process *older
+		account fleet.AccountID
+	}
+	t, held, unmoved := &x.family.olders, map[use]int64{}, map[fleet.AccountID]int64{}
+	t.mu.RLock()
+	for _, o := range t.owners {
+		held[use{o.older, o.Account}]++
+	}
+	t.mu.RUnlock()
+	var all int64
+	for u, n := range held {
+		if more := n - x.accounts.Sessions.Held(accounts.Holder(u.account)) - unmoved[u.account]; more > 0 {
+			unmoved[u.account] += more
+			all += more
+		}
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.unmoved = unmoved
+	t.unmovedCount.Store(all)
+}
+
+// keepsPlaceFor reports whether an account has such a session, whose place its next one may take.
+func (t *olders) keepsPlaceFor(id fleet.AccountID) bool {
+	if t.unmovedCount.Load() == 0 {
+		return false
+	}
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.unmoved[id] > 0
+}

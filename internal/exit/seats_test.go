@@ -9,8 +9,10 @@ import (
 
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/nodefile"
 	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/session"
+	"larchway.example/larchway/internal/upgrade"
 )
 
 // takeOver moves a player's session to its standby.
@@ -128,4 +130,20 @@ func TestASessionThatMayHaveFailedOverKeepsItsSeatOnlyIfItAnswers(t *testing.T) 
 			r.wire(x).greet(startHello(invite), want)
 		})
 	}
+}
+
+func TestSessionsInAnOlderProcessCountAgainstTheExitsLimit(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, func(s *nodefile.Settings) { s.MaxSessions = 2 })
+	x, stays, moves := r.exits[0], r.account(fleet.Account{}), r.account(fleet.Account{})
+	o := upgradable{x}.Lead(linkTo(t, func(upgrade.Kind, []byte) error { return nil })).(*older)
+	defer o.Ended(false)
+	o.claim([]claim{{Session: newSessionKey().Session(), Account: stays.Account.ID}, {Session: newSessionKey().Session(), Account: moves.Account.ID}})
+	o.hear(olderReport{})
+	newcomer := startHello(r.account(fleet.Account{}))
+	r.wire(x).greet(newcomer, join.Elsewhere)
+	r.play(x, moves)
+	o.hear(olderReport{})
+	r.wire(x).greet(newcomer, join.Elsewhere)
+	r.play(x, stays)
 }
