@@ -89,6 +89,7 @@ type Exit struct {
 
 	peerWatches sync.Map // of *peerWatch, by exit
 	overload    overload
+	wakefulness wakefulness
 	passing     atomic.Int64              // sessions that it has taken over with no room for them
 	pulsed      atomic.Int64              // the session.Time of the last pulse; it never goes back, so a test can move it on
 	departure   atomic.Pointer[departure] // nil unless the exit is draining

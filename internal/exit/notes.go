@@ -30,7 +30,8 @@ type notesSent struct {
 	warning   string
 	allowance join.Allowance
 	evicted   join.Evicted
-	leave     bool // it has been asked to start a session elsewhere
+	wokeAt    session.Time // when it was last asked to show that it has not failed over
+	leave     bool         // it has been asked to start a session elsewhere
 
 	// relays is the digest of the list that the client has or has been sent.
 	relays      uint64

@@ -25,6 +25,7 @@ func (x *Exit) pulse() func() {
 		reliefAt session.Time
 	)
 	return func() {
+		x.wakefulness.note(x.now())
 		x.publish()
 		now := x.now()
 		last, paused := x.pausedSince(now)

@@ -64,21 +64,23 @@ func (s *live) run(t loop.Turn) (next session.Time, class loop.Class) {
 		s.wakeDueSockets(now)
 	}
 	s.handleEvents(now)
+	var serves bool
 	for round, more := 0, true; more && !s.over(); round++ {
-		if round < roundsInTurn {
+		serves = s.mayServeSockets(now)
+		if serves && round < roundsInTurn {
 			s.serveSockets(now)
 			s.handleEvents(now)
 		}
 		s.reseat()
 		s.replicate(now)
 		s.transmit(now, &x.senders[t.Worker])
-		more = s.handleEvents(now) || round+1 < roundsInTurn && s.woken.any()
+		more = s.handleEvents(now) || serves && round+1 < roundsInTurn && s.woken.any()
 	}
 	if s.over() {
 		return session.Never, loop.Bulk
 	}
 	s.countCarried()
-	if s.woken.rest() {
+	if s.woken.rest() && (serves || s.told.wokeAt < s.exit.wakefulness.note(now)) { // or the client's answer brings a turn
 		x.loop.Wake(&s.task, s.class())
 	}
 	if s.core.RationSpent() {

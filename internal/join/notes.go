@@ -33,6 +33,7 @@ const (
 	NoteWarning     = 19 // exit to client: that the account will soon run out, as text; empty if it no longer will
 	NoteHaveOthers  = 20 // client to exit: the relays that it keeps though a list left them out, in the fleet's encoding
 	NoteEvicted     = 21 // exit to client: an Evicted
+	NoteWoken       = 22 // exit to client, any body: the exit was paused, and needs only this note's receipt
 
 	NotePledge   = 24 // exit to client: a Pledge
 	NoteReleased = 25 // client to exit: a Number, the Serial of the release that it knows
