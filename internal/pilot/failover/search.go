@@ -45,6 +45,7 @@ type search struct {
 	lapsed   bool          // the last to refuse said that it has run out
 	reached  bool          // some exit was silent in this round, though relays reached it
 	barred   bool          // one did in the last, and none accepted it
+	sentAway bool          // the exit that the last session is at has said in this round to go elsewhere
 	rounds   int
 	returnIn time.Duration // the longest wait that a full exit has asked for
 	full     int           // exits that have said in this round that they are, and know of no other with room
@@ -174,7 +175,7 @@ func (s *Session) planSearch(now Time) {
 // awaitStandby is for a standby that is slow to answer, once the primary is known to have lost the session.
 func (s *Session) awaitStandby(now Time, elapsed time.Duration) {
 	q := s.search
-	if s.standbyRefusing {
+	if s.standbyRefusing || s.evidence().time >= waitIfLastHope {
 		s.endDeadStreams(now)
 		return
 	}
@@ -239,6 +240,7 @@ func (s *Session) endRound(now Time) {
 		s.end(now, name, reason, "no exit holds a copy")
 		return
 	}
+	s.excuseRefusal()
 	if s.m.lockout.on && q.refused {
 		s.awaitRenewal(now)
 		return
@@ -313,6 +315,7 @@ func (s *Session) handleSearchAnswer(now Time, j *joiner.Join, w join.Welcome, k
 	default:
 		c.done = true
 		s.deny(c.exit)
+		q.sentAway = q.sentAway || c.exit == s.exit && w.Verdict == join.Elsewhere
 		if exit, ok := s.m.host.LearnCard(w.Card); ok {
 			q.first = slices.Insert(q.first, 0, exit)
 		} else if w.Verdict == join.Elsewhere && w.Overloaded {

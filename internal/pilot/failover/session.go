@@ -256,7 +256,7 @@ func (s *Session) planLeaving(now Time) bool {
 	m := s.m
 	if s.leaveBy == 0 {
 		// Calls stay with a draining exit until the next one is ready for them.
-		done := m.stopped || s.draining && (s.Troubled && !s.isLastResort() && !s.holdsOnlyPlace() || m.Lead().search == nil)
+		done := m.stopped || s.draining && (s.Troubled && !s.isLastResort() && !s.mayBeOnlyPlace() || m.Lead().search == nil)
 		cut := m.stopped && m.host.Due(now, m.stopBy)
 		if !done || !cut && s.busy() || s.lingers(now) || s.emptied && !m.stopped {
 			return false

@@ -6,7 +6,7 @@ package failover
 
 // isSpent reports whether all that keeps s from leaving is streams that its exit has reset.
 func (s *Session) isSpent(now Time) bool {
-	wanted := s.isLastResort() || s.holdsOnlyPlace() || s.lingers(now) || s.emptied
+	wanted := s.isLastResort() || s.mayBeOnlyPlace() || s.lingers(now) || s.emptied
 	return s.draining && !wanted && s.Core.AllStated()
 }
 
