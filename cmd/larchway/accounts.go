@@ -84,11 +84,11 @@ that has no API, which can be open to the public. "larchway pages set" says wher
 		if err != nil {
 			return err
 		}
-		runCells, addCells, err := prepareCells(s, mandate.Identity.Authority, log)
+		addresses := &pages.Server{Service: s}
+		runCells, err := prepareCells(addresses, mandate.Identity.Authority, log)
 		if err != nil {
 			return err
 		}
-		addresses := &pages.Server{Service: s, Cells: addCells}
 		stopPages, err := servePages(addresses, log)
 		if err != nil {
 			return err
@@ -110,7 +110,7 @@ that has no API, which can be open to the public. "larchway pages set" says wher
 		running.Go(func() { runCells(ctx) })
 		running.Go(func() { watcher.Run(ctx) })
 		log.Info("listening", "addr", listener.Addr(), "panel", panel.Path, "metrics", exporter)
-		return serveAdmins(cmd.Context(), listener, addresses.Before(panel.Before(api.Handler(ctx, s, watcher, addCells, *perSecond))))
+		return serveAdmins(cmd.Context(), listener, addresses.Before(panel.Before(api.Handler(ctx, s, watcher, addresses.Cells, *perSecond))))
 	})
 }
 

@@ -41,19 +41,23 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Only one exit answers, so its crash would end every session.
+      # Gates, inner relays and name servers count only in a network that has no other relay.
       - alert: LarchwayNoRelayWorks
         expr: |
           max(
-            larchway_fleet_node_up{role="relay"}
-            unless on (id) larchway_fleet_relay_looks{looks=~"burned|frozen"}
-            unless on (id) larchway_fleet_node_health{health="cut-off"}
-            or 0 * larchway_fleet_node_up{role="relay"}
+            (
+              larchway_fleet_node_up{role="relay"}
+              unless on (id) larchway_fleet_relay_looks{looks=~"burned|frozen"}
+              unless on (id) larchway_fleet_node_health{health=~"cut-off|behind"}
+              or 0 * larchway_fleet_node_up{role="relay"}
+            )
+            unless on (id) (larchway_fleet_relay_indirect == 1 and on () larchway_fleet_relay_indirect == 0)
           ) == 0
           and max(larchway_fleet_exits_answering) > 0
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: Every relay is down, cut off or blocked.
+          summary: Every relay is down, cut off, blocked or unable to serve.
       - alert: LarchwayExitsNearlyFull
         expr: min(larchway_fleet_node_fullness{role="exit"}) > 0.7
         for: 10m

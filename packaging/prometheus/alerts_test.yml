@@ -125,7 +125,25 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations:
-              summary: Every relay is down, cut off or blocked.
+              summary: Every relay is down, cut off, blocked or unable to serve.
+
+  - name: the only relay's certificate expires, while a name server runs
+    interval: 1m
+    input_series:
+      - {series: 'larchway_fleet_exits_answering', values: 2x20}
+      - {series: 'larchway_fleet_node_up{node="r1", role="relay", id="1"}', values: 1x20}
+      - {series: 'larchway_fleet_relay_indirect{node="r1", role="relay", id="1"}', values: 0x20}
+      - {series: 'larchway_fleet_node_health{node="r1", role="relay", id="1", health="behind"}', values: _x10 1x10}
+      - {series: 'larchway_fleet_node_up{node="ns", role="relay", id="2"}', values: 1x20}
+      - {series: 'larchway_fleet_relay_indirect{node="ns", role="relay", id="2"}', values: 1x20}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: LarchwayNoRelayWorks}
+      - eval_time: 13m
+        alertname: LarchwayNoRelayWorks
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: Every relay is down, cut off, blocked or unable to serve.
 
   - name: exits fill up, restart and lose their disks and each other
     interval: 1m

@@ -60,6 +60,7 @@ type core struct {
 	numbers  map[fleet.AccountID]cells.Account
 	present  map[cells.Account]*presence
 	untold   map[fleet.NodeID]map[cells.Account]bool // by exit: the accounts whose lists it is to be given
+	hasPages bool                                    // as the Config last said
 	unfiled  [urgencies]map[cells.Account]bool       // those whose mirror files are out of date
 
 	numbered map[cells.Address]*address

@@ -49,6 +49,8 @@ type Config struct {
 	StateDir  string
 	// MirrorDir, if set, gets the mirrors' files. Without a mirror, an account that loses all its addresses at once cannot learn the next.
 	MirrorDir string
+	// HasPages, if set, reports whether links name their short addresses, each of which is a mirror too.
+	HasPages func() bool
 	// PerDay is the most addresses that relays are ordered to open in any 24 hours.
 	PerDay int
 	Cells  cells.Config
@@ -167,7 +169,9 @@ func (d *Distributor) readAccounts() {
 
 func (d *Distributor) step() {
 	nodes := d.config.Source.Nodes()
+	hasPages := d.config.HasPages != nil && d.config.HasPages()
 	d.with(func(c *core, now Time) {
+		c.hasPages = hasPages
 		c.setRelays(nodes)
 		c.step(now)
 		if n := len(c.bought); n > 0 && c.bought[n-1] == now || d.unbilled != nil {

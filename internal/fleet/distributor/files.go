@@ -29,6 +29,16 @@ func (c *core) file(a cells.Account, urgency int) {
 	c.unfiled[urgency][a] = true
 }
 
+// Filed returns the list that an account's file at any mirror has.
+func (d *Distributor) Filed(id fleet.AccountID) (list fleet.CellList) {
+	d.with(func(c *core, now Time) {
+		if _, known := c.numbers[id]; known && d.version != (entry.ID{}) {
+			list = c.filedList(now, id)
+		}
+	})
+	return list
+}
+
 // files is a Distributor as the writer of the mirrors' files sees it.
 type files struct{ *Distributor }
 

@@ -14,7 +14,7 @@ const strandedAfter = 100 * time.Second
 // strand has lifelines lent to the accounts whose sessions may have been cut off by a burn. That is so after a burn of their
 // own cells, while informers burn others, and whenever those who are online are too few to tell. A crowd in an outage has scouts instead.
 func (c *core) strand(now Time) {
-	if c.config.MirrorDir == "" {
+	if c.config.MirrorDir == "" && !c.hasPages {
 		return // nobody could be told
 	}
 	stranded, few, missing := map[cells.Account]bool{}, c.tooFewToTell(), c.crowd.missing

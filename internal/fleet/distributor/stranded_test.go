@@ -6,6 +6,8 @@ import (
 
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/cells"
+	"larchway.example/larchway/internal/fleet/entry"
 )
 
 func (w *world) expectNoExpiry(users []*user) {
@@ -92,6 +94,33 @@ func TestNoLifelineIsBoughtWithoutAMirror(t *testing.T) {
 	w.setOffline(true)
 	w.run(6 * time.Minute)
 	w.expect(0, 0)
+}
+
+func TestALifelineIsLentThroughAShortAddress(t *testing.T) {
+	w := newWorldOf(t, 1, size{3, 4, 4})
+	w.core.config.MirrorDir, w.core.hasPages = "", true
+	w.run(time.Minute)
+	w.burnAll()
+	w.run(6 * time.Minute)
+	w.expectNoExpiry(w.users)
+}
+
+func TestAShortAddressHasItsAccountsScoutAndNoStrangerHasAList(t *testing.T) {
+	w := newWorld(t, 1)
+	w.setOffline(true)
+	w.run(3 * time.Minute)
+	d, scouting := &Distributor{core: w.core, began: time.Now(), version: entry.ID{1}}, 0
+	for a, id := range w.core.IDs {
+		if len(d.Filed(id).Addresses) > len(w.core.table.Addresses(cells.Account(a))) {
+			scouting++
+		}
+	}
+	if scouting == 0 {
+		t.Error("no account is told of a scout")
+	}
+	if list := d.Filed(1 << 40); len(list.Addresses) > 0 {
+		t.Errorf("an unknown account is told of %v", list.Addresses)
+	}
 }
 
 func TestOneBurnOfEveryAddressMakesNobodyASuspect(t *testing.T) {

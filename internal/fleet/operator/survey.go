@@ -96,6 +96,8 @@ type RelayState struct {
 	// Moves counts those since the operator last changed the relay. Addr is where the last led.
 	Moves           int     `json:"moves"`
 	MovedSecondsAgo float64 `json:"moved_seconds_ago,omitempty"`
+	// Indirect says that no client dials it for a carrier, since it is a gate, an inner relay or a name server.
+	Indirect bool `json:"-"`
 }
 
 // Accounts estimates how many accounts lately had each outcome with one kind of carrier.
@@ -258,6 +260,7 @@ func byRelay(statuses []directory.Status) map[fleet.NodeID]relayNews {
 func relayState(n *authority.Node, news relayNews, blind int) RelayState {
 	var latest *directory.RelaySeen
 	s := RelayState{NodeState: nodeState(n, directory.Load{}), Pool: n.Pool, Moves: int(n.Record.Moves)}
+	s.Indirect = isIndirect(n)
 	for _, seen := range news.seen {
 		if latest == nil || staleness(*seen) < staleness(*latest) {
 			latest = seen
@@ -284,6 +287,14 @@ func relayState(n *authority.Node, news relayNews, blind int) RelayState {
 		s.Looks = LooksNoQUIC
 	}
 	return s
+}
+
+func isIndirect(n *authority.Node) bool {
+	hop := ""
+	if n.Record.Relay != nil {
+		hop, _, _ = n.Record.Relay.Hop()
+	}
+	return hop != "" || fleet.IsGatePool(n.Pool) || n.Pool == fleet.NameServerPool
 }
 
 // callsItselfBurned reports the relay's own verdict, on which it would have moved if it could.

@@ -106,6 +106,7 @@ func (s *Service) readTables(tx *logdb.Tx, st *state) error {
 	if err != nil {
 		return err
 	}
+	st.hasPages = registrar.Pages().Host.URL != ""
 	admins, err := registrar.Accesses(entry.Admins)
 	st.admins = map[string]string{}
 	for _, a := range admins {

@@ -61,13 +61,14 @@ type Service struct {
 
 // state is what follow last found. Its maps and slices never change.
 type state struct {
-	found   time.Time
-	life    string          // of the database when it had caught up
-	fault   error           // why nothing can be answered, or nil
-	records []*fleet.Record // of the nodes
-	roster  *fleet.Roster
-	exits   []*exit
-	admins  map[string]string // names, by the hash of the token
+	found    time.Time
+	life     string          // of the database when it had caught up
+	fault    error           // why nothing can be answered, or nil
+	records  []*fleet.Record // of the nodes
+	roster   *fleet.Roster
+	exits    []*exit
+	admins   map[string]string // names, by the hash of the token
+	hasPages bool
 
 	locked   error     // why the database would not take a change, or nil
 	writable time.Time // when it last would
@@ -100,6 +101,12 @@ func (s *Service) Registrar() *authority.Registrar { return s.registrar }
 func (s *Service) Reader() *authority.Registrar {
 	st, _ := s.current()
 	return s.registrar.During(st.life)
+}
+
+// HasPages reports whether the network has a host for short addresses.
+func (s *Service) HasPages() bool {
+	st, _ := s.current()
+	return st.hasPages
 }
 
 // Nodes returns every node's present record.

@@ -21,6 +21,8 @@ import (
 type Server struct {
 	Service *service.Service
 	Cells   api.Cells
+	// Filed returns the cells' addresses for an account's mirror file, which unlike its link has any scouts. It may be nil.
+	Filed func(fleet.AccountID) fleet.CellList
 
 	// asking has one question to the exits for each account, however often its page is loaded.
 	asking singleflight.Group
@@ -71,7 +73,7 @@ func (s *Server) Intercept(w http.ResponseWriter, r *http.Request) bool {
 	case theReply:
 		send(w, http.StatusOK, sealedType, ticket.SealReply(s.reply(r.Context(), account)))
 	case theMirrorFile:
-		send(w, http.StatusOK, sealedType, s.mirrorFile(r.Context(), account, account.Registrar.MirrorKey(account.User.Account)))
+		send(w, http.StatusOK, sealedType, s.mirrorFile(account, account.Registrar.MirrorKey(account.User.Account)))
 	default:
 		return false
 	}
@@ -161,18 +163,16 @@ func (s *Server) reply(ctx context.Context, account service.Snapshot) fleet.Addr
 	return fleet.AddressReply{Link: invite.String()}
 }
 
-func (s *Server) mirrorFile(ctx context.Context, account service.Snapshot, key fleet.MirrorKey) []byte {
+func (s *Server) mirrorFile(account service.Snapshot, key fleet.MirrorKey) []byte {
 	asOf := fleet.AsOf(account.Nodes)
 	if lapseOf(account) != fleet.NoLapse {
 		return key.Seal(asOf, nil, nil)
 	}
 	active, retired := account.Roster.Relays(account.User.Account)
 	var cells []byte
-	if s.Cells != nil {
-		stranded := &fleet.Invite{Account: account.User.Account} // it has no relay that works
-		s.Cells(ctx, stranded, false)
-		if len(stranded.Cells.Addresses) > 0 {
-			cells = account.Registrar.AccountKey(stranded.Account).SealList(stranded.Cells)
+	if s.Filed != nil {
+		if list := s.Filed(account.User.ID); len(list.Addresses) > 0 {
+			cells = account.Registrar.AccountKey(account.User.Account).SealList(list)
 		}
 	}
 	return key.Seal(asOf, fleet.AppendRecords(fleet.AppendRecords(nil, active), retired), cells)

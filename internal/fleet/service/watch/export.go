@@ -75,6 +75,7 @@ func exportNode(out metrics.Report, n operator.NodeState, role string) nodeRepor
 
 func exportRelay(node nodeReport, r operator.RelayState) {
 	node.gauge("fleet_relay_looks", "Always 1. The label says how clients find the relay.", 1, "looks", r.Looks)
+	node.gauge("fleet_relay_indirect", "Whether the relay is a gate, an inner relay or a name server, which clients do not dial.", flag(r.Indirect))
 	node.gauge("fleet_relay_moves", "Moves that the relay has made by itself since the operator last changed it.", float64(r.Moves))
 	const networks = "Subscribers' networks, by how the relay fares there."
 	node.gauge("fleet_relay_networks", networks, float64(r.WorksOn), "verdict", "works")
