@@ -25,7 +25,8 @@ Commands write to the folder's own log too. Each gives the queue's file the log'
 | Triggers that note foreign writes in PostgreSQL | They need the owner's rights, `pg_restore --disable-triggers` passes them, and an instance of release 0.5 would count as foreign. |
 | Throw a damaged database away | An operator may be restoring it because the exits have lost their disks. |
 
-**A wrong guess.** The first witness remembered a name only if this process had stored one, and a reader that overtook the writer could erase that. `DELETE FROM names` under load then gave a 404. The witness now takes any name, and keeps each of its parts by itself.
+**Two wrong guesses.** The first witness remembered a name only if this process had stored one, and a reader that overtook the writer could erase that. `DELETE FROM names` under load then gave a 404. The witness now keeps each of its parts by itself.
+The last name was still not enough, in three runs of six on crowded cores: such a statement spares the name that is being stored just then, and a writer's later statements see its work. So an earlier name and account are looked for too, and a writer looks again before it commits, which costs PostgreSQL one more round trip.
 
 **What it does not see.** A hand-written statement that deletes some old rows or names of PostgreSQL and nothing else is noticed only at the next check. That is no way of loading a backup.
 

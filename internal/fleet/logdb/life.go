@@ -2,6 +2,7 @@ package logdb
 
 import (
 	"cmp"
+	"database/sql"
 	"errors"
 	"fmt"
 	"strings"
@@ -34,7 +35,11 @@ type sighting struct {
 
 	row    rowKey
 	rowRef entry.Ref // the row is in that entry or a later one; zero if there is no row
-	name   string    // any, if this process has stored none
+	name   string    // empty if there is none
+
+	// A statement that empties a table spares what is being stored just then, so an earlier name and account are looked for too.
+	firstName    string
+	firstAccount sql.NullInt64
 }
 
 // TablesMark, in the life that a Pool gives, comes before what changes whenever a table has been made anew or emptied.
@@ -73,6 +78,12 @@ func (db *DB) watched(readOnly bool, f func(*Tx) error) error {
 			began = true
 			err := f(tx)
 			seen = tx.seen
+			if err == nil && tx.changed && db.Remote { // each of a writer's statements sees what others have done by then
+				tx.seen = before
+				if !tx.look() {
+					return tx.fail(errChanged)
+				}
+			}
 			return err
 		})
 		if err == nil {
@@ -102,29 +113,33 @@ func (tx *Tx) recognise(before sighting) error {
 }
 
 const ends = `SELECT EXISTS (SELECT 1 FROM entries WHERE id = $1) OR EXISTS (SELECT 1 FROM dropped WHERE id = $1),
-	(SELECT versions FROM states WHERE tbl = $2 AND key = $3), EXISTS (SELECT 1 FROM names WHERE name = $4), (SELECT coalesce(max(name), '') FROM names),
+	(SELECT versions FROM states WHERE tbl = $2 AND key = $3), EXISTS (SELECT 1 FROM names WHERE name = $4),
+	(SELECT coalesce(min(name), '') FROM names), EXISTS (SELECT 1 FROM names WHERE name = $5),
+	(SELECT min(key) FROM states WHERE tbl = $6), EXISTS (SELECT 1 FROM states WHERE tbl = $6 AND key = $7),
 	(SELECT coalesce(max(ref), 0) FROM entries), (SELECT id FROM entries ORDER BY ref DESC LIMIT 1), (SELECT coalesce(max(ref), 0) FROM bodies),
+	(SELECT coalesce(min(ref), 0) FROM entries) = (SELECT coalesce(min(ref), 0) FROM bodies),
 	(SELECT coalesce(max(serial), 0) FROM dropped), (SELECT max(tbl) FROM states) IS NOT NULL, (SELECT value FROM notes WHERE name = '` + summaryNote + `')`
 
 // look brings the transaction's sighting up to date. It reports whether the database has all of the old one, and its tables end together.
 func (tx *Tx) look() bool {
-	before := tx.seen
-	var hasEntry, hasName, hasRows bool
-	var anyName string
+	before, now := tx.seen, &tx.seen
+	var hasEntry, hasName, hasFirstName, hasFirstAccount, beginTogether, hasRows bool
 	var versions, note []byte
 	var lastBody, lastDropped int64
-	tx.one([]any{&hasEntry, &versions, &hasName, &anyName, &tx.seen.ref, &tx.seen.id, &lastBody, &lastDropped, &hasRows, &note},
-		ends, before.id, int64(before.row.table), int64(before.row.key), before.name)
+	tx.one([]any{
+		&hasEntry, &versions, &hasName, &now.firstName, &hasFirstName, &now.firstAccount, &hasFirstAccount,
+		&now.ref, &now.id, &lastBody, &beginTogether, &lastDropped, &hasRows, &note,
+	}, ends, before.id, int64(before.row.table), int64(before.row.key), before.name, before.firstName, int64(entry.Accounts), before.firstAccount.Int64)
 	tx.takeSummary(note)
-	tx.seen.name = cmp.Or(before.name, anyName)
 	var rowRef entry.Ref
 	for _, v := range entry.AppendVersions(nil, versions) {
 		rowRef = max(rowRef, v.Ref)
 	}
-	kept := (hasEntry || before.id == nil) && (hasName || before.name == "") && rowRef >= before.rowRef
+	keptLast := (hasEntry || before.id == nil) && (hasName || before.name == "") && rowRef >= before.rowRef
+	keptFirst := (hasFirstName || before.firstName == "") && (hasFirstAccount || !before.firstAccount.Valid)
 	last := int64(tx.summary.LastRef)
-	endTogether := tx.seen.ref == last && lastBody == last && lastDropped == tx.summary.Dropped && hasRows == (last > 0)
-	return kept && endTogether
+	endTogether := now.ref == last && lastBody == last && lastDropped == tx.summary.Dropped && hasRows == (last > 0)
+	return keptLast && keptFirst && beginTogether && endTogether
 }
 
 // settleDoubts has the Pool check and mend the database, if that is due. A new life then begins.
@@ -185,5 +200,5 @@ func (w *witness) note(s sighting) {
 	if s.rowRef > w.seen.rowRef {
 		w.seen.row, w.seen.rowRef, w.seen.name = s.row, s.rowRef, s.name
 	}
-	w.seen.name = cmp.Or(w.seen.name, s.name)
+	w.seen.firstName, w.seen.firstAccount = cmp.Or(w.seen.firstName, s.firstName), cmp.Or(w.seen.firstAccount, s.firstAccount)
 }

@@ -79,10 +79,15 @@ func TestABackupThatIsStreamedOverTheFileIsNotWrittenTo(t *testing.T) {
 			file := testkit.Must(os.OpenFile(db.Path, os.O_WRONLY|flags, 0))
 			defer file.Close()
 			time.Sleep(20 * time.Millisecond) // a tick of the files' clock
-			testkit.Must(file.Write(backup[:len(backup)/3*min(1, os.O_TRUNC-flags)]))
+			if flags != os.O_TRUNC {
+				testkit.Must(file.Write(backup[:len(backup)/3]))
+			}
 			done := make(chan error, 1)
 			go func() { done <- write(db, named(20_000, "newcomer")) }()
 			time.Sleep(200 * time.Millisecond)
+			if flags == os.O_TRUNC && testkit.Must(file.Stat()).Size() > 0 {
+				t.Error("the emptied file has been written to")
+			}
 			testkit.Must(file.WriteAt(backup, 0))
 			t.Log("the write meanwhile:", <-done)
 			expectSound(t, db, life, 2000)
