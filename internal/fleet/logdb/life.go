@@ -80,6 +80,7 @@ func (db *DB) watched(readOnly bool, f func(*Tx) error) error {
 			seen = tx.seen
 			if err == nil && tx.changed && db.Remote { // each of a writer's statements sees what others have done by then
 				tx.seen = before
+				tx.seen.id = seen.id // a large change may have dropped and forgotten the former
 				if !tx.look() {
 					return tx.fail(errChanged)
 				}
