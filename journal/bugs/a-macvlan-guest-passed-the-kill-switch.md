@@ -16,6 +16,6 @@ If a link has no such hook, because the kernel is older or the link came while n
 | Tell the machine's frames by their hardware address | A guest on an ipvlan, or on a macvlan in `passthru` mode, has the same one. |
 | Tell them by the mark alone | Another firewall may rewrite the mark after ours has seen it. |
 
-**Cost.** Such a guest is offline under `--tun`, and must be put behind NAT. Each of the client's packets meets two more rules, which was not timed. The test machine's kernel has no ipvlan, so that kind is untested.
+**Cost.** Such a guest is offline under `--tun`, and must be put behind NAT. Each of the client's packets meets two more rules, which was not timed. The test machine's kernel has neither ipvlans nor VLANs, so that kind of guest and the rule that spares tagged frames are untested.
 
 **Tests.** `TestAGuestOnAMacvlanIsKeptIn`, `TestAGuestThatIsGivenTheWholeUplinkWithNoClientIsKeptIn`.

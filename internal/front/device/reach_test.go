@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"strings"
 	"testing"
+	"time"
 
 	"larchway.example/larchway/client"
 	"larchway.example/larchway/internal/base/dest"
@@ -32,7 +33,10 @@ func (*twoAddressExit) LookUp(context.Context, string) ([]netip.Addr, error) {
 }
 
 func (e *twoAddressExit) Dial(ctx context.Context, to dest.Addr) (front.Stream, error) {
-	e.dials <- to
+	select {
+	case e.dials <- to:
+	default: // a test that retries does not read them
+	}
 	far, err := e.Network.Dial(ctx, dest.Addr{Port: e.echo})
 	if to.IP == deadAddr {
 		return refusedStream{far}, err
@@ -40,11 +44,14 @@ func (e *twoAddressExit) Dial(ctx context.Context, to dest.Addr) (front.Stream, 
 	return far, err
 }
 
+// refusalTakes stands for the round trip to the exit.
+const refusalTakes = 300 * time.Millisecond
+
 type refusedStream struct{ front.Stream }
 
 func (refusedStream) Err() error                            { return &client.ResetError{Reason: "refused"} }
 func (s refusedStream) Read([]byte) (int, error)            { return 0, s.Err() }
-func (s refusedStream) WaitReadable() error                 { return s.Err() }
+func (s refusedStream) WaitReadable() error                 { time.Sleep(refusalTakes); return s.Err() }
 func (s refusedStream) WaitDelivered(context.Context) error { return s.Err() }
 
 func startWithTwoAddresses(t *testing.T) (host, *twoAddressExit) {
@@ -98,4 +105,13 @@ func TestAWebAddressThatHasFailedIsRefusedTheNextTime(t *testing.T) {
 		}
 		return err != nil && strings.Contains(err.Error(), "refused")
 	})
+}
+
+func TestTheFirstConnectionToADeadAddressThatCameByEncryptedDNSIsRefused(t *testing.T) {
+	testkit.KnownIssue(t, `^it was accepted$`, "with --tun, a program that gets a site's addresses by encrypted DNS is not led past one that is down at its first try")
+	h, _ := startWithTwoAddresses(t)
+	if c, err := h.Dial("tcp", net.JoinHostPort(deadAddr.String(), "443")); err == nil {
+		c.Close()
+		t.Error("it was accepted")
+	}
 }
