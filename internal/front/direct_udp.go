@@ -121,8 +121,8 @@ func (a *directAssociation) write(ctx context.Context) {
 		}
 		if !known {
 			v = a.judgeLocked(ctx, d.route)
-			verdicts.Put(d.route, v, directPeers)
 		}
+		verdicts.Put(d.route, v, directPeers) // so that a call in progress never changes its way
 		if v.held != nil {
 			v.held = append(v.held, d)
 			a.held++

@@ -19,6 +19,8 @@ import (
 type bind struct {
 	addr   netip.Addr
 	socket atomic.Pointer[udpio.Conn]
+	// shookHands is set whenever a handshake is sent.
+	shookHands atomic.Bool
 }
 
 func (b *bind) Open(port uint16) ([]conn.ReceiveFunc, uint16, error) {
@@ -73,9 +75,14 @@ func (b *bind) Send(packets [][]byte, to conn.Endpoint) error {
 	socket, device := b.socket.Load(), to.(*endpoint)
 	if socket == nil {
 		return net.ErrClosed
+	} else if len(packets) == 0 {
+		return nil
 	}
-	isHandshake := len(packets) == 1 && packets[0][0] != wireguard.MessageTransportType
-	if !isHandshake {
+	switch {
+	case packets[0][0] != wireguard.MessageTransportType: // a handshake comes alone
+		b.shookHands.Store(true)
+	case len(packets) == 1 && len(packets[0]) == wireguard.MessageKeepaliveSize: // which no device answers
+	default:
 		packets = packets[:device.admit(len(packets), socket)]
 	}
 	batch := socket.Batch()

@@ -115,3 +115,15 @@ func TestADeviceThatNeverAnswersIsSoonSentNoMore(t *testing.T) {
 		}
 	})
 }
+
+func TestAKeepAliveAwaitsNoAnswer(t *testing.T) {
+	if ranIsolated(t) {
+		return
+	}
+	p := openPort(t, "127.0.0.1")
+	_, from := p.greet(machine, "127.0.0.1")
+	testkit.Check(t, p.Send([][]byte{fullPackets(1)[0][:wireguard.MessageKeepaliveSize]}, from))
+	if since := from.(*endpoint).since; !since.IsZero() {
+		t.Error("the device counts as silent from", since)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"larchway.example/larchway/internal/base/dest"
@@ -18,6 +19,8 @@ const (
 	// A router can be given a site's address, and a site that did not answer can come back.
 	outsideLasts, doubtLasts = 2 * time.Minute, 5 * time.Second
 	keptFindings             = 512
+	// mostProbes bounds a device's sockets for them. A destination beyond it is in doubt.
+	mostProbes = 128
 )
 
 // A fence keeps one device's direct traffic from the gateway's machine and its networks. A direct connection is the
@@ -25,7 +28,8 @@ const (
 //
 // Devices do not share findings, since a quick one would show that another device had been there.
 type fence struct {
-	home *home
+	home   *home
+	probes atomic.Int32 // under way
 
 	mu       sync.Mutex
 	findings recent.Map[netip.AddrPort, *finding]
@@ -62,6 +66,9 @@ func (f *fence) IsOutside(ctx context.Context, to netip.AddrPort) bool {
 		return false
 	}
 	found := f.probe(to)
+	if found == nil {
+		return false
+	}
 	select {
 	case <-found.made:
 		return found.outside
@@ -70,17 +77,22 @@ func (f *fence) IsOutside(ctx context.Context, to netip.AddrPort) bool {
 	}
 }
 
-// probe returns a finding that is fresh, or is being made.
+// probe returns a finding that is fresh, or is being made. It returns nil if too many are.
 func (f *fence) probe(to netip.AddrPort) *finding {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if found, ok := f.findings.Get(to); ok && !found.isStale() {
 		return found
 	}
+	if f.probes.Load() >= mostProbes {
+		return nil
+	}
+	f.probes.Add(1)
 	found := &finding{made: make(chan struct{})}
 	f.findings.Put(to, found, keptFindings)
 	go func() {
 		defer close(found.made)
+		defer f.probes.Add(-1)
 		found.outside = liesBeyond(f.home.routers.get(), to)
 		found.expires = time.Now().Add(doubtLasts)
 		if found.outside {

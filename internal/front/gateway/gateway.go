@@ -42,14 +42,17 @@ type Gateway struct {
 	dir       string
 	routing   core.Config
 	home      *home
+	bind      *bind
 	wireguard *wireguard.Device
 	toDevices *pipeEnd
 	running   sync.WaitGroup
 
 	// Only Open and Serve use these.
-	key       []byte
-	complaint string // the last one about the registry
-	secret    []byte // for the rolls, or nil
+	key         []byte
+	complaint   string            // the last one about the registry
+	secret      []byte            // for the rolls, or nil
+	stranded    []*member         // those that the last run left waiting
+	whereabouts map[string]string // as they were last stored
 
 	mu      sync.Mutex
 	members map[netip.Addr]*member // by each of their addresses
@@ -78,10 +81,11 @@ func Open(ctx context.Context, dir string, listen netip.AddrPort, routing core.C
 		return nil, err
 	}
 	routing.Services = names.OpenResolver
-	g := &Gateway{dir: dir, routing: routing, home: newHome(), members: map[netip.Addr]*member{}}
+	g := &Gateway{dir: dir, routing: routing, home: newHome(), bind: &bind{addr: listen.Addr()}, members: map[netip.Addr]*member{}}
+	g.holdSecret(ctx)
 	g.toDevices = newPipeEnd(sharedQueue, conn.IdealBatchSize, g.receive)
 	// Its log would have the devices' addresses.
-	g.wireguard = wireguard.NewDevice(g.toDevices, &bind{addr: listen.Addr()}, wireguard.NewLogger(wireguard.LogLevelSilent, ""))
+	g.wireguard = wireguard.NewDevice(g.toDevices, g.bind, wireguard.NewLogger(wireguard.LogLevelSilent, ""))
 	if err := g.listen(listen.Port(), registry); err != nil {
 		g.Close()
 		return nil, fmt.Errorf("serving WireGuard on %v: %w", listen, err)
@@ -97,12 +101,12 @@ func (g *Gateway) listen(port uint16, registry *Registry) error {
 	if err := g.apply(registry); err != nil {
 		return err
 	}
+	g.recallStranded()
 	return g.wireguard.Up()
 }
 
 // Serve carries the devices' traffic through c until ctx ends, and then resets their connections.
 func (g *Gateway) Serve(ctx context.Context, c *client.Client) {
-	g.holdSecret(ctx)
 	g.setStart(func(m *member) { g.run(ctx, c, m) })
 	g.startStranded()
 	reload := time.NewTicker(reloadEvery)
@@ -111,6 +115,7 @@ func (g *Gateway) Serve(ctx context.Context, c *client.Client) {
 		select {
 		case <-reload.C:
 			g.reload()
+			g.noteWhereabouts()
 		case <-ctx.Done():
 		}
 	}

@@ -39,13 +39,24 @@ func (g *Gateway) rollKeyOf(m *member) []byte {
 	return key[:]
 }
 
-// startStranded starts the stacks of the members that have a roll, since a device that only reads sends no first packet.
+// recallStranded finds the members that have a roll, and where they were. It must come before the port is opened.
+func (g *Gateway) recallStranded() {
+	for addr, m := range g.members {
+		if _, err := os.Stat(g.rollOf(m)); err == nil && addr.Is4() {
+			g.stranded = append(g.stranded, m)
+		}
+	}
+	g.recallWhereabouts(g.stranded)
+}
+
+// startStranded starts those members' stacks, since a device that only reads sends no first packet.
 func (g *Gateway) startStranded() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	for _, m := range g.members {
-		if _, err := os.Stat(g.rollOf(m)); err == nil && m.pipe == nil {
+	for _, m := range g.stranded {
+		if m.pipe == nil {
 			g.start(m)
 		}
 	}
+	g.stranded = nil
 }
