@@ -49,6 +49,11 @@ func SpareDescriptors(_, _ string, raw syscall.RawConn) error {
 	return nil
 }
 
+// LeavesForOthers reports whether so many descriptors are free for applications, beside this socket's.
+func LeavesForOthers(raw syscall.RawConn, descriptors uint64) bool {
+	return leaves(raw, ownDescriptors+spareConns+descriptors)
+}
+
 func leaves(raw syscall.RawConn, descriptors uint64) (ok bool) {
 	_ = raw.Control(func(fd uintptr) { ok = descriptorsAbove(fd) >= descriptors })
 	return ok

@@ -32,7 +32,7 @@ var (
 	// UnroutedRanges lead to the user's own machine or networks, or nowhere. They have all IPv6 outside GlobalIPv6.
 	UnroutedRanges = slices.Concat(PrivateRanges, LinkRanges, ranges("0.0.0.0/8 127.0.0.0/8 224.0.0.0/3 ::/3 4000::/2 8000::/1"))
 
-	exampleRanges = ranges("192.0.2.0/24 198.18.0.0/15 198.51.100.0/24 203.0.113.0/24 2001:db8::/32 3fff::/20")
+	exampleRanges = ranges("192.0.2.0/24 198.18.0.0/15 198.51.100.0/24 203.0.113.0/24 2001:2::/48 2001:db8::/32 3fff::/20")
 	// deceptiveRanges look public. They are Azure's host services, the protocol assignments with Teredo, and 6to4.
 	deceptiveRanges = ranges("168.63.129.16/32 192.0.0.0/24 2001::/23 192.88.99.0/24 2002::/16")
 
@@ -52,10 +52,10 @@ func ClassOf(ip netip.Addr) Class {
 	switch {
 	case Covers(PrivateRanges, ip):
 		return Private
-	case !ip.IsValid(), Covers(UnroutedRanges, ip), Covers(deceptiveRanges, ip):
-		return Special
 	case Covers(exampleRanges, ip):
 		return Example
+	case !ip.IsValid(), Covers(UnroutedRanges, ip), Covers(deceptiveRanges, ip):
+		return Special
 	}
 	return Public
 }

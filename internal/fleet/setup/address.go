@@ -7,19 +7,12 @@ import (
 	"net/netip"
 	"slices"
 
+	"larchway.example/larchway/internal/base/dest"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
 )
 
-var (
-	carrierNAT = netip.MustParsePrefix("100.64.0.0/10")
-	// translated has the IPv4 address of a machine that sends it as IPv6 (RFC 7335).
-	translated = netip.MustParsePrefix("192.0.0.0/29")
-)
-
-func isPublic(ip netip.Addr) bool {
-	return ip.IsGlobalUnicast() && !ip.IsPrivate() && !carrierNAT.Contains(ip) && !translated.Contains(ip)
-}
+func isPublic(ip netip.Addr) bool { return dest.IsGlobal(ip) }
 
 // chooseAddr sets Addr for the server that ssh calls host.
 func (s *Server) chooseAddr(ctx context.Context, host string) error {

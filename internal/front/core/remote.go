@@ -3,6 +3,8 @@ package core
 import (
 	"context"
 	"net/netip"
+	"strings"
+	"syscall"
 
 	"golang.zx2c4.com/wireguard/tun"
 
@@ -30,19 +32,26 @@ type Remote struct {
 
 // ServeRemote is Serve for one other machine. It needs Attach and no OpenDevice, and closes r.Packets.
 func (c *Core) ServeRemote(ctx context.Context, r Remote) error {
-	c.router.Direct, c.router.Searched = c.fenced(r.Fence), true
 	c.names.Settings = withoutSearchList
 	c.names.KeepPlace(r.Dir)
 	defer c.names.Close()
 	server := c.deviceServer(r.MTU)
 	server.Remote, server.RollKey = true, r.RollKey
+	c.router.Direct, c.router.Searched = c.fenced(r.Fence, server.Conns), true
 	return server.Serve(ctx, r.Packets)
 }
 
-func (c *Core) fenced(fence Fence) front.Direct {
+// fenced returns the network outside the tunnel for a machine with so many connections. It leaves
+// other machines as many descriptors as it has connections, and beyond that takes the tunnel.
+func (c *Core) fenced(fence Fence, conns func() uint64) front.Direct {
 	return front.Direct{
-		Control: front.SpareDescriptors,
-		LookUp:  c.names.LookUpDirect,
+		Control: func(network, address string, raw syscall.RawConn) error {
+			if strings.HasPrefix(network, "tcp") && !front.LeavesForOthers(raw, conns()) {
+				return front.Detour{Network: c.router.Tunnel}
+			}
+			return front.SpareDescriptors(network, address, raw)
+		},
+		LookUp: c.names.LookUpDirect,
 		Permit: func(ctx context.Context, to dest.Addr, addr netip.Addr) error {
 			if err := c.router.Permit(ctx, to, addr); err != nil {
 				return err

@@ -175,6 +175,9 @@ func (s *Server) start(ctx context.Context, link *link) tcpip.Error {
 	return cmp.Or(s.stack.SetPromiscuousMode(nic, true), s.stack.SetSpoofing(nic, true), s.stack.SetSpoofing(narrowNIC, true))
 }
 
+// Conns returns how many TCP connections are open, or being opened.
+func (s *Server) Conns() uint64 { return uint64(s.conns.Load()) }
+
 // enter registers a handler for stop to wait for, unless it is too late.
 func (s *Server) enter(group *sync.WaitGroup) bool {
 	s.mu.Lock()

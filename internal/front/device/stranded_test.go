@@ -105,3 +105,17 @@ func TestARemoteMachinesRollShowsNoSiteAndOutlastsACleanStop(t *testing.T) {
 		}
 	}
 }
+
+func TestARemoteMachinesRollOutlastsAPowerCut(t *testing.T) {
+	testkit.KnownIssue(t, "1 of 2 connections", "after a power cut a gateway cannot reset a connection that was opened by address")
+	path, addr := filepath.Join(t.TempDir(), "connections"), netip.MustParseAddrPort
+	before, after := roll{cover: newCover(true, noise(32))}, roll{cover: newCover(true, make([]byte, 32))} // the kernel has lost the key
+	before.open(path)
+	before.enter(socketPair{addr("10.0.0.2:5000"), addr("198.19.0.7:443")})
+	before.enter(socketPair{addr("10.0.0.2:5001"), addr("192.0.2.1:443")})
+	before.close()
+	defer after.close()
+	if n := len(after.open(path)); n != 2 {
+		t.Errorf("%d of 2 connections can be reset", n)
+	}
+}
