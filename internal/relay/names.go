@@ -37,8 +37,8 @@ type storedNames struct {
 	Listed []string `json:"listed"`
 }
 
-// loadServerNames takes the relay's generated name, which changes with its secret, and the name that it has.
-func loadServerNames(stateDir, generated, own string, log *slog.Logger) *serverNames {
+// loadServerNames takes the relay's generated name, which changes with its secret, the name that it has, and former ones that the authority knows.
+func loadServerNames(stateDir, generated, own string, log *slog.Logger, former ...string) *serverNames {
 	n := &serverNames{path: filepath.Join(stateDir, namesFile), log: log}
 	if err := statefile.Load(n.path, namesVersion, &n.stored); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		log.Warn("the relay's former server names are lost", "error", err)
@@ -46,9 +46,11 @@ func loadServerNames(stateDir, generated, own string, log *slog.Logger) *serverN
 	if !slices.Contains(n.stored.Own, generated) {
 		n.stored.Own = []string{generated}
 	}
-	if own = strings.ToLower(own); !slices.Contains(n.stored.Own, own) {
-		n.stored.Own = append(n.stored.Own, own)
-		n.save(n.stored)
+	for _, name := range slices.Concat(former, []string{own}) {
+		if name = strings.ToLower(name); !slices.Contains(n.stored.Own, name) {
+			n.stored.Own = append(n.stored.Own, name)
+			n.save(n.stored)
+		}
 	}
 	return n
 }

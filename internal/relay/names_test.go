@@ -30,6 +30,12 @@ func TestFormerServerNamesOutliveARestartButNotTheSecret(t *testing.T) {
 	expect(moved, map[string]bool{"fresh.test": true, "made.test": false, "first.test": false, "second.test": false, "old.test": true})
 }
 
+func TestNamesFromTheAuthorityNeedNoDisk(t *testing.T) {
+	if n := loadServerNames(t.TempDir(), "made.test", "second.test", slog.New(slog.DiscardHandler), "First.test"); !n.has("first.test") || !n.has("second.test") {
+		t.Error("it lacks a name:", n.stored.Own)
+	}
+}
+
 func TestTheOldestListedNamesMakeRoom(t *testing.T) {
 	n := loadServerNames(t.TempDir(), "made.test", "made.test", slog.New(slog.DiscardHandler))
 	for round := range 4 {

@@ -38,11 +38,31 @@ func (a *Authority) powers(n *Node) (p nodefile.Powers, err error) {
 	if n.Role == fleet.RoleRelay && n.ServerName == "" {
 		p.MadeUpName = n.Record.Relay.ServerName
 	}
+	if n.Role == fleet.RoleRelay {
+		p.FormerNames = a.formerNames(n)
+	}
 	if err := a.grantCells(n, &p); err != nil {
 		return p, err
 	}
 	p.Delegations, err = a.delegate(n)
 	return p, err
+}
+
+// formerNames returns a relay's Powers.FormerNames, so that those outlast its disk.
+func (a *Authority) formerNames(n *Node) (names []string) {
+	const most = 16
+	present := n.Record.Relay
+	for _, entry := range slices.Backward(a.History(n.ID)) {
+		was := entry.Record.Relay
+		isKnown := was.ServerName == present.ServerName || slices.Contains(names, was.ServerName)
+		if was.Secret == present.Secret && !isKnown && len(names) < most {
+			names = append(names, was.ServerName)
+		}
+	}
+	if names == nil {
+		return nil
+	}
+	return append([]string{n.cover(present).Name()}, names...)
 }
 
 // changes returns the settings that any of a node's entries has set after the first, as the last has

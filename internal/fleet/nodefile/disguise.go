@@ -112,3 +112,12 @@ func (n *Node) Move(addr netip.AddrPort) (*Node, error) {
 	}
 	return n.Updated(record, nil)
 }
+
+// FormerNames returns the server names that earlier invites may have for a relay.
+// It has none once it has moved to another secret, or a scan with a burned name would find it.
+func (n *Node) FormerNames() []string {
+	if names := n.grant.FormerNames; len(names) > 0 && names[0] == n.CoverSeed().Name() {
+		return names[1:]
+	}
+	return nil
+}

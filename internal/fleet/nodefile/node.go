@@ -33,6 +33,9 @@ type Powers struct {
 	// MadeUpName is a relay's server name, if that is a generated one.
 	MadeUpName string `json:",omitempty"`
 
+	// FormerNames are a relay's earlier server names under one secret, after the name that this secret generates.
+	FormerNames []string `json:",omitempty"`
+
 	// Machine has the addresses from which the node sends, where its public one does not say.
 	Machine []netip.Addr `json:",omitempty"`
 
