@@ -8,6 +8,6 @@ After every step of the manual, the accounts service on a seized machine still s
 
 **Fix.** [The server's record](../a-record-for-each-server.md) ties them. `node retire --seized` revokes the machine's keys and takes it out of new links, no command logs in there, and `setup` gives it nothing while it has the seized node's file. Every run of `setup` revokes all of a server's keys but the present one.
 
-**Cost.** After a seizure the network has no short addresses until `setup` is run for another server. A thief still knows the links that existed, since the keys that they derive from cannot be changed.
+**Cost.** After a seizure the network has no short addresses until `setup` is run for another server. A thief knows the links that existed, so the manual has the operator replace those.
 
 **Tests.** `TestASeizureEndsTheServersKeyAndItsAddresses`, `TestAMoveAndANewKeyAreFinishedAfterAKillAtEachStep` and `TestTheDetourLastsAsLongAsItsCommand`.
