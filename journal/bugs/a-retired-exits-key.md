@@ -17,3 +17,5 @@ The same key seals relays' parcels and the testimony on backups, which new exits
 **Not tried.** Each relay that is added later could have a secret weight in its record. No list would change, and a retired exit would learn nothing of later relays. It needs a new format of record, which exits of the fourth release would refuse.
 
 **Test.** It is restored, and expected to fail.
+
+**The other keys.** The key that reads queries by DNS derives from the same one. An exit that wrote the mirrors also keeps their key, and every link has its own share of that, so a new one would cut off the links that users hold. No change was tried for either, and `TestARetiredExitCannotOpenTheMirrorsFiles` is expected to fail.
