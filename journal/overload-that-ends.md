@@ -52,6 +52,8 @@ A relay has no queue between a carrier and a trunk, and keeps nothing for a sess
 | Pages of exits, 10 a second for each carrier; answers of the name server, by source | No answer | Time |
 | Moves to new addresses | It stays | Time, with a doubling wait after a failure |
 
+One run had 450 sessions and four relays of 75 carriers each. The 300 that got a place kept it, and once the limit was lifted all but four of the rest were back within 30 s, and all but one within 40 s.
+
 ## Who is served when memory runs out
 
 Two exits of 128 MiB have 550 sessions each, at a pressure of 0.75. One dies.
@@ -65,6 +67,9 @@ Two exits of 128 MiB have 550 sessions each, at a pressure of 0.75. One dies.
 | **Stop at 0.92, let a few at a time pass through, and give a newcomer no first socket from 0.94** | Kept. The last 6% stay with the sessions that were there. |
 
 Only the last was built. In the tester's run the survivor then stood at 0.92, and its user was served 2 s after the other exit was back.
+
+With descriptors as the limit, 601 sessions and room for 105 sockets, the watched user was served again 5 to 10 s after the other exit's return. That run moved a sixteenth of the *remaining* sessions each second,
+so only 506 had gone after 20 s. The pace is now set by the crowd's size at the start. While both exits were full of open streams, every new one was refused, and no rule can help that without ending some.
 
 The price is that a session which is taken over between 0.94 and 1.00 is moved or waits, where it used to get a few sockets. A moved session has two exits for as long as its old streams last, and its new connections come from another address.
 

@@ -20,10 +20,8 @@ const (
 // pulse returns the chore for every publishEvery. A long gap between two is a pause of the exit.
 func (x *Exit) pulse() func() {
 	x.pulsed.Store(int64(x.now()))
-	var (
-		c        cut
-		reliefAt session.Time
-	)
+	var c cut
+	var r relief
 	return func() {
 		x.wakefulness.note(x.now())
 		x.publish()
@@ -34,10 +32,7 @@ func (x *Exit) pulse() func() {
 		}
 		x.pulsed.CompareAndSwap(int64(last), int64(max(last, now)))
 		x.allowForCut(&c, now)
-		if now >= reliefAt {
-			reliefAt = now + reliefEvery
-			x.relieve()
-		}
+		x.relieve(&r, now)
 	}
 }
 

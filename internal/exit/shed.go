@@ -72,14 +72,26 @@ func (s *live) lackPort(now session.Time) {
 	}
 }
 
+// A relief is what relieve keeps between calls.
+type relief struct {
+	next  session.Time
+	crowd int64 // the most sessions since it began, so that the pace does not fall as they leave
+}
+
 // relieve moves sessions before they are refused, if the exit is too full and another has room. Those
 // that have no socket go first, since they leave nothing behind. The rest follow if they are about to be refused.
-func (x *Exit) relieve() {
-	pressure := x.memory.pressure()
-	if pressure < admission.Takeovers || !admission.AnyIsOpen(x.env.Mesh) {
+func (x *Exit) relieve(r *relief, now session.Time) {
+	if now < r.next {
 		return
 	}
-	left := min(x.stats.sessions.Load()/reliefShare+1, int64(reliefEvery/moveGap))
+	r.next = now + reliefEvery
+	pressure := x.memory.pressure()
+	if pressure < admission.Takeovers || !admission.AnyIsOpen(x.env.Mesh) {
+		r.crowd = 0
+		return
+	}
+	r.crowd = max(r.crowd, x.stats.sessions.Load())
+	left := min(r.crowd/reliefShare+1, int64(reliefEvery/moveGap))
 	moveThose := func(chosen func(*live) bool) {
 		x.sessions.eachLive(func(s *live) {
 			if left > 0 && s.movable() && chosen(s) {

@@ -138,3 +138,18 @@ func TestASessionThatNeverLeavesKeepsNoOtherFromPassing(t *testing.T) {
 	fillTo(x, admission.Full)
 	eventually(t, "its place to be free", func() bool { return x.passing.Load() == 0 })
 }
+
+func TestAFullExitMovesItsLastSessionsAsFastAsItsFirst(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, smallest)
+	x := r.exits[0]
+	for range 5 {
+		r.play(x, r.account(fleet.Account{}))
+	}
+	fillTo(x, admission.Full)
+	eventually(t, "the other exit to be open", func() bool { return admission.AnyIsOpen(x.env.Mesh) })
+	x.relieve(&relief{crowd: 5 * reliefShare}, x.now())
+	if shed := x.stats.shed.Load(); shed != 5 {
+		t.Errorf("%d of the last five were moved in one round", shed)
+	}
+}

@@ -14,4 +14,6 @@ which `TestADeviceThatFillsTheExitShutsNoOtherOut` showed. Only the account's ow
 
 A crashed client's sockets stay until its session expires, since the exit cannot tell a crash from an outage.
 
+With two exits of 20,000 descriptors each, one client then opened 8,000 streams to 400 servers in 12 s at one exit, and 7,000 more to one server. It was moved once, and none was refused.
+
 **Cost.** At an exit of 128 MiB, an account's streams beyond the first 32 are wide only by loan, and so fewer can be fast at once. An account that asks for all it can get now reaches its share at each exit by itself, where it needed several sessions.
