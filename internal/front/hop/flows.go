@@ -82,12 +82,14 @@ func (fs *flows) find(ctx context.Context, key flowKey) *flow {
 }
 
 func (fs *flows) openLocked(ctx context.Context, key flowKey) *flow {
-	f := &flow{key: key, user: fs.users.enter(key.from.Addr())}
-	if f.user.opens.Allow() {
-		f.Association, _ = fs.network.Associate(f.user.label(ctx), func(_ dest.Addr, p []byte) { fs.answer(f, p) }) // the status tells of a refusal
+	f := &flow{key: key, user: fs.users.enter(time.Now(), key.from.Addr())}
+	if f.user == nil {
+		key.port.Forget(key.from)
+		return nil
 	}
+	f.Association, _ = fs.network.Associate(f.user.label(ctx), func(_ dest.Addr, p []byte) { fs.answer(f, p) }) // the status tells of a refusal
 	if f.Association == nil {
-		fs.users.leave(f.user)
+		fs.users.leave(time.Now(), f.user)
 		key.port.Forget(key.from)
 		return nil
 	}
@@ -116,15 +118,16 @@ func (fs *flows) closeLocked(f *flow) {
 	delete(fs.byKey, f.key)
 	fs.unanswered.Remove(f)
 	fs.answered.Remove(f)
-	fs.users.leave(f.user)
+	fs.users.leave(time.Now(), f.user)
 	f.key.port.Forget(f.key.from)
 	f.Close()
 }
 
-// expire forgets the flows whose users have gone, until ctx ends.
+// expire forgets the users who have gone and their flows, until ctx ends.
 func (fs *flows) expire(ctx context.Context) {
 	for ctxtime.Sleep(ctx, expireEvery) {
 		fs.closeSilent(time.Now())
+		fs.users.forget(time.Now())
 	}
 }
 

@@ -93,16 +93,51 @@ func TestUsersShareTurnsOnlyWhenTheyMust(t *testing.T) {
 	var us users
 	holders := map[uint16]*user{}
 	for i := range numbers {
-		u := us.enter(source(i))
+		u := us.enter(time.Now(), source(i))
 		holders[u.number] = u
 	}
 	if len(holders) != numbers {
 		t.Fatalf("%d users have %d numbers", numbers, len(holders))
 	}
-	if us.leave(holders[7]); us.enter(source(1000)).number != 7 {
+	if us.leave(time.Now(), holders[7]); us.enter(time.Now(), source(1000)).number != 7 {
 		t.Error("a free number was passed over")
 	}
-	if us.enter(netip.MustParseAddr("2001:db8::1")) != us.enter(netip.MustParseAddr("2001:db8:0:1::2")) {
+	if us.enter(time.Now(), netip.MustParseAddr("2001:db8::1")) != us.enter(time.Now(), netip.MustParseAddr("2001:db8:0:1::2")) {
 		t.Error("one subscriber's IPv6 addresses are two users")
+	}
+}
+
+func TestAnAddressThatClosesEverythingOpensNoFaster(t *testing.T) {
+	var us users
+	now, opened := time.Now(), 0
+	for range 10_000 {
+		now = now.Add(time.Millisecond)
+		if u := us.enter(now, source(1)); u != nil {
+			opened++
+			us.leave(now, u)
+		}
+		us.forget(now)
+	}
+	if most := opensBurst + 10*opensPerSecond; opened > most {
+		t.Errorf("it opened %d in 10 s, where %d are allowed", opened, most)
+	}
+}
+
+func TestANumberStaysWithItsUserWhileTheExitCountsClosedConnections(t *testing.T) {
+	var us users
+	now := time.Now()
+	visit := func(i int) uint16 {
+		now = now.Add(time.Second)
+		u := us.enter(now, source(i))
+		us.leave(now, u)
+		return u.number
+	}
+	first := visit(1)
+	if visit(2) == first || visit(1) != first {
+		t.Error("a newcomer inherited a number, or its user shed it")
+	}
+	us.forget(now.Add(seatKept + time.Second))
+	if us.seats[first].last.IsValid() {
+		t.Error("the address is kept for ever")
 	}
 }

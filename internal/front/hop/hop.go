@@ -1,6 +1,6 @@
 // Package hop passes other people's carriers, unread, through a client's session to an inner relay abroad.
 // Each TCP connection becomes a stream, and each source of UDP a flow. Users' addresses stay in this
-// package's memory while they are connected, and reach no log, event or exit.
+// package's memory while they are connected and for two minutes more, and reach no log, event or exit.
 package hop
 
 import (
@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"time"
 
 	"larchway.example/larchway/client"
 	"larchway.example/larchway/internal/base/dest"
@@ -136,10 +137,9 @@ func (h *Hop) Serve(ctx context.Context, room front.Listener, network front.Netw
 func (h *Hop) streamHandler(network front.Network, inner dest.Addr) front.Handler {
 	forward := front.Forward(network, inner)
 	return func(ctx context.Context, c *front.Conn) {
-		u := h.users.enter(c.RemoteAddr().(*net.TCPAddr).AddrPort().Addr())
-		defer h.users.leave(u)
-		if u.opens.Allow() {
+		if u := h.users.enter(time.Now(), c.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()); u != nil {
 			forward(u.label(ctx), c)
+			h.users.leave(time.Now(), u)
 		}
 	}
 }
