@@ -26,6 +26,7 @@ import (
 	"syscall"
 	"time"
 
+	"larchway.example/larchway/internal/base/share"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/dial/uplink"
 	"larchway.example/larchway/internal/fleet"
@@ -110,21 +111,21 @@ type Client struct {
 
 	// mu guards all that follows, and every Conn and PacketConn. Take it with
 	// lock and release it with unlock, which between them drive the pilot.
-	mu       sync.Mutex
-	clock    uptime.Clock
-	pilot    *pilot.Pilot
-	timer    *time.Timer
-	driver   *driver.Driver
-	uplinks  uplink.Finder
-	crowd    crowd
-	news     waiter          // woken by each event, and when the pilot stops
-	invites  map[string]bool // all that it has been given
-	links    []*link
-	conns    map[*Conn]struct{} // those whose streams have not ended
-	flows    map[session.FlowID]*PacketConn
-	lastFlow session.FlowID
-	// lingering flows are closed here, and not yet at the exit. The oldest is first.
-	lingering []session.FlowID
+	mu          sync.Mutex
+	clock       uptime.Clock
+	pilot       *pilot.Pilot
+	timer       *time.Timer
+	driver      *driver.Driver
+	uplinks     uplink.Finder
+	crowd       crowd
+	news        waiter          // woken by each event, and when the pilot stops
+	invites     map[string]bool // all that it has been given
+	links       []*link
+	conns       map[*Conn]struct{} // those whose streams have not ended
+	flows       map[session.FlowID]*PacketConn
+	flowsOpened map[session.User]uint64
+	// lingering flows are closed here, and not yet at the exit.
+	lingering *share.Table[session.User, session.FlowID]
 
 	connPlaces, flowPlaces places
 
@@ -162,6 +163,9 @@ func NewContext(ctx context.Context, config Config) (*Client, error) {
 		invites: map[string]bool{invite.String(): true},
 		conns:   make(map[*Conn]struct{}),
 		flows:   make(map[session.FlowID]*PacketConn),
+
+		flowsOpened: make(map[session.User]uint64),
+		lingering:   share.NewTable[session.User, session.FlowID]("lingering flows", maxLingering),
 	}
 	c.connPlaces = newPlaces("connections", c.StreamLimit())
 	c.flowPlaces = newPlaces("UDP sockets", MaxPacketConns)

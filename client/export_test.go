@@ -13,7 +13,7 @@ func (c *Client) OpenStreams() int {
 func (c *Client) Lingering() int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return len(c.lingering)
+	return int(c.lingering.Used())
 }
 
 // OutwaitOrphan has the timer of a closed stream run out now, and reports whether the stream was then given up.

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"slices"
 	"time"
 
 	"larchway.example/larchway/internal/base/dest"
@@ -43,7 +42,6 @@ var ErrEvicted = errors.New("the exit has no room for this UDP socket")
 type PacketConn struct {
 	deadlines
 	flow    session.FlowID
-	user    session.User
 	queue   [][]byte // each begins with its source
 	queued  int      // bytes
 	err     error    // set once closed
@@ -67,8 +65,8 @@ func (c *Client) ListenPacket(ctx context.Context) (net.PacketConn, error) {
 	if !c.flowPlaces.take(now, user) {
 		return nil, &net.OpError{Op: "listen", Net: "udp", Err: ErrTooManyPacketConns}
 	}
-	c.lastFlow++
-	pc := &PacketConn{deadlines: deadlines{client: c}, flow: c.lastFlow, user: user}
+	c.flowsOpened[user]++
+	pc := &PacketConn{deadlines: deadlines{client: c}, flow: session.NewFlowID(user, c.flowsOpened[user])}
 	c.flows[pc.flow] = pc
 	return pc, nil
 }
@@ -166,19 +164,16 @@ func (pc *PacketConn) Close() error {
 }
 
 // closeFlowLaterLocked closes the flow at the exit by then. An exit that holds
-// too many would evict an open one, so beyond maxLingering the oldest goes at once.
+// too many would evict an open one, so beyond maxLingering the oldest of the user with most goes at once.
 func (c *Client) closeFlowLaterLocked(now pilot.Time, flow session.FlowID, by pilot.Time) {
-	c.lingering = append(c.lingering, flow)
-	if len(c.lingering) > maxLingering {
-		c.pilot.CloseFlow(now, c.lingering[0])
-		c.lingering = c.lingering[1:]
+	if oldest, evicted := c.lingering.Add(flow.User(), flow); evicted {
+		c.pilot.CloseFlow(now, oldest)
 	}
 	time.AfterFunc(by-now, func() {
 		now := c.lock()
 		defer c.unlock(now)
-		if i := slices.Index(c.lingering, flow); i >= 0 {
+		if c.lingering.Remove(flow) {
 			c.pilot.CloseFlow(now, flow)
-			c.lingering = slices.Delete(c.lingering, i, i+1)
 		}
 	})
 }
@@ -188,7 +183,7 @@ func (pc *PacketConn) failLocked(err error) {
 	pc.clearLocked()
 	if pc.client.flows[pc.flow] != nil {
 		delete(pc.client.flows, pc.flow)
-		pc.client.flowPlaces.release(pc.user)
+		pc.client.flowPlaces.release(pc.flow.User())
 	}
 }
 

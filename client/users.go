@@ -21,7 +21,7 @@ type userKey struct{}
 
 // WithUser says whose streams and PacketConns are opened with the returned context, in a Client that several people
 // share. Users take equal turns however many streams each has, and none may hold more streams or PacketConns than
-// are still free. Numbers that differ by a multiple of 255 are one user. The exit learns which streams are one user's.
+// are still free. Numbers that differ by a multiple of 255 are one user. The exit learns which streams and PacketConns are one user's.
 func WithUser(ctx context.Context, number uint16) context.Context {
 	return context.WithValue(ctx, userKey{}, session.User(1+number%math.MaxUint8))
 }

@@ -2,10 +2,12 @@ package exit
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
 	"larchway.example/larchway/internal/base/dest"
+	"larchway.example/larchway/internal/base/share"
 	"larchway.example/larchway/internal/exit/admission"
 	"larchway.example/larchway/internal/exit/egress"
 	"larchway.example/larchway/internal/join"
@@ -71,24 +73,28 @@ func (s *live) onDatagram(now session.Time, id session.FlowID, p []byte) {
 func (f *flow) tellIfRefused() {
 	if !f.finished && f.Refused() {
 		f.session.tellEvicted(f.id)
-		f.session.lackPort(f.session.exit.now())
+		f.session.refusePort(f.session.exit.now(), f.id.User())
 	}
 }
 
 func (s *live) openFlow(id session.FlowID) *flow {
+	user := id.User()
 	if len(s.flows) >= assuredFlows && !s.sparesFlow() {
-		s.evictFlow(s.stalestFlow())
+		s.evictFlow(stalestFlow(s.mostFlows(user)))
 	}
-	if !s.admitsSocket(len(s.flows)) {
+	if !s.admitsSocket(user, len(s.flows), len(s.usersFlows[user])) {
 		return nil
 	}
 	f := &flow{socket: socket{session: s, due: session.Never}, id: id}
 	f.serve = f.serveUDP
 	f.Association = s.exit.env.Egress.NewFlow(f)
 	if s.flows == nil {
-		s.flows = map[session.FlowID]*flow{}
+		s.flows, s.usersFlows = map[session.FlowID]*flow{}, map[session.User]map[session.FlowID]*flow{}
 	}
-	s.flows[id] = f
+	if s.usersFlows[user] == nil {
+		s.usersFlows[user] = map[session.FlowID]*flow{}
+	}
+	s.flows[id], s.usersFlows[user][id] = f, f
 	s.exit.memory.floors.Add(flowCost)
 	s.exit.stats.flows.Add(1)
 	return f
@@ -100,13 +106,24 @@ func (s *live) sparesFlow() bool {
 	return held < maxFlows && s.exit.memory.admitsSocket(held+flowMargin) && s.exit.env.Egress.SparesPorts(s.account.ID)
 }
 
+// mostFlows returns the flows of the user who has most. Of several such, that is the one who asks for another.
+func (s *live) mostFlows(asker session.User) map[session.FlowID]*flow {
+	most := s.usersFlows[asker]
+	for _, user := range slices.Sorted(maps.Keys(s.usersFlows)) {
+		if len(s.usersFlows[user]) > len(most) {
+			most = s.usersFlows[user]
+		}
+	}
+	return most
+}
+
 // stalestFlow looks at assuredFlows at most. It chooses among the look-ups if they are half of
 // those, so that a burst of them displaces no call on hold. A flow that has got no port goes
 // before any other, or else such flows would displace all that work.
-func (s *live) stalestFlow() *flow {
+func stalestFlow(flows map[session.FlowID]*flow) *flow {
 	var stalest, stalestLookUp *flow
 	seen, lookUps := 0, 0
-	for _, f := range s.flows {
+	for _, f := range flows {
 		seen++
 		if seen > assuredFlows {
 			break
@@ -124,7 +141,7 @@ func (s *live) stalestFlow() *flow {
 			}
 		}
 	}
-	if lookUps >= assuredFlows/2 {
+	if lookUps > 0 && lookUps >= min(len(flows), assuredFlows)/2 {
 		return stalestLookUp
 	}
 	return stalest
@@ -175,8 +192,12 @@ func (s *live) closeFlow(id session.FlowID) {
 	f.Association = nil
 	f.Repay(f.borrowed)
 	delete(s.flows, id)
+	delete(s.usersFlows[id.User()], id)
+	if len(s.usersFlows[id.User()]) == 0 {
+		delete(s.usersFlows, id.User())
+	}
 	if len(s.flows) == 0 {
-		s.flows = nil
+		s.flows, s.usersFlows = nil, nil
 	}
 	s.exit.memory.floors.Add(-flowCost)
 	s.exit.stats.flows.Add(-1)
@@ -216,13 +237,13 @@ func (s *live) closeIdleFlows(now session.Time) {
 // The rest implements egress.FlowOwner.
 
 func (f *flow) User() egress.User {
-	return egress.User{Account: f.session.account.ID, Since: f.session.opened}
+	return egress.User{Account: f.session.account.ID, Since: f.session.opened, Number: share.User(f.id.User())}
 }
 
 func (f *flow) Away() time.Duration { return f.session.away }
 
 func (f *flow) Reserve() bool {
-	ok := f.session.admitsSocket(0)
+	ok := f.session.admitsSocket(f.id.User(), 0, 0)
 	if ok {
 		f.charge(1)
 	}
@@ -232,7 +253,7 @@ func (f *flow) Reserve() bool {
 func (f *flow) Release() { f.charge(-1) }
 
 func (f *flow) charge(n int32) {
-	f.session.countSockets(int64(n))
+	f.session.countSockets(f.id.User(), int64(n))
 	f.session.exit.memory.chargeSockets(int64(n), egress.UDPCost, egress.UDPKernelCost)
 }
 

@@ -148,3 +148,18 @@ func TestFlowsThatGetNoPortDisplaceNoneThatWorks(t *testing.T) {
 		}
 	})
 }
+
+func TestOneUsersFlowsDisplaceNoneOfAnothers(t *testing.T) {
+	testkit.Slow(t)
+	p, _ := startFlow(t)
+	p.to.update(func(s *live, now session.Time) {
+		s.exit.env.Egress = shortOfPorts{s.exit.env.Egress}
+		call := s.openFlow(session.NewFlowID(2, 1))
+		for n := range uint64(3 * assuredFlows) {
+			s.openFlow(session.NewFlowID(1, 1+n)).usedAt = now
+		}
+		if s.flows[call.id] == nil || len(s.flows) != assuredFlows {
+			t.Errorf("of %d flows, the quiet user has %d", len(s.flows), len(s.usersFlows[2]))
+		}
+	})
+}

@@ -34,6 +34,9 @@ type live struct {
 	paths   []*binding
 	streams map[session.StreamID]*stream
 	flows   map[session.FlowID]*flow
+	// usersFlows has the same flows by user, and portless is the last user who was refused a port.
+	usersFlows map[session.User]map[session.FlowID]*flow
+	portless   session.User
 	// charged streams are those that cost a streamCost. Of them, closed have no socket any more.
 	charged int
 	closed  []*stream

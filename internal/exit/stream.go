@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"larchway.example/larchway/internal/base/dest"
+	"larchway.example/larchway/internal/base/share"
 	"larchway.example/larchway/internal/exit/admission"
 	"larchway.example/larchway/internal/exit/egress"
 	"larchway.example/larchway/internal/join"
@@ -44,6 +45,7 @@ const (
 type stream struct {
 	socket
 	core *session.Stream
+	user session.User
 	cost int64 // of the floors
 
 	// tcp is nil once the socket is closed and its last word is recorded.
@@ -77,7 +79,8 @@ func (s *live) openStream(now session.Time, core *session.Stream) {
 	nothing := egress.Delivery{Exact: true}
 	to, user, err := dest.Decode(core.Destination())
 	if len(user) == 1 {
-		core.SetUser(session.User(user[0]))
+		st.user = session.User(user[0])
+		core.SetUser(st.user)
 	}
 	to, permitted := s.resolveForHop(to)
 	switch {
@@ -89,14 +92,14 @@ func (s *live) openStream(now session.Time, core *session.Stream) {
 		st.reset(now, session.ReasonForbidden, nothing)
 	case s.leaving.overdue(now):
 		st.reset(now, session.ReasonDrained, nothing)
-	case !s.admitsUsersSocket(s.charged, core.UsersStreams()):
+	case !s.admitsSocket(st.user, s.charged, core.UsersStreams()):
 		st.reset(now, session.ReasonBusy, nothing)
 	default:
 		st.cost = streamCost
 		s.charged++
 		s.core.AllowFurtherStreams(s.charged)
 		core.SetFloors(narrowSend, narrowReceive)
-		s.countSockets(1)
+		s.countSockets(st.user, 1)
 		x.memory.chargeSockets(1, egress.TCPCost, egress.TCPKernelCost)
 		x.stats.streams.Add(1)
 		s.start(now, st, to)
@@ -177,7 +180,7 @@ func (st *stream) closeSocket() {
 	st.tcp = nil
 	st.cover(max(st.spilled-st.borrowed, 0))
 	st.Repay(st.borrowed)
-	s.countSockets(-1)
+	s.countSockets(st.user, -1)
 	s.exit.memory.chargeSockets(-1, egress.TCPCost, egress.TCPKernelCost)
 	s.exit.stats.streams.Add(-1)
 	s.closed = append(s.closed, st)
@@ -252,6 +255,8 @@ func (st *stream) do(f func(now session.Time)) {
 }
 
 func (st *stream) Dials() *egress.Dials { return &st.session.use.Dials }
+
+func (st *stream) UserNumber() share.User { return share.User(st.user) }
 
 func (st *stream) Room() (n int) {
 	st.do(func(session.Time) { n = st.core.Room() })
@@ -364,7 +369,7 @@ func (st *stream) Reset(reason session.Reason, d egress.Delivery) {
 	st.do(func(now session.Time) {
 		st.reset(now, reason, d)
 		if reason == session.ReasonBusy {
-			st.session.lackPort(now)
+			st.session.refusePort(now, st.user)
 		}
 	})
 }

@@ -128,7 +128,7 @@ func (s *Session) couldOvertakeCall(usable []*path) bool {
 }
 
 func (q *datagramSender) smallNext() bool {
-	return q.sparse.Len() > 0 && len(q.sparse.At(0).bytes) <= smallDatagram
+	return q.sparseIsNext() && len(q.first().At(0).bytes) <= smallDatagram
 }
 
 // addCall fills the draft with a call's next packet. At a crawl, datagrams that have had to wait share its headers.
@@ -145,7 +145,7 @@ func (s *Session) addCallSource(d *draft) {
 	c, q := &s.call, &s.datagrams
 	var next *datagram
 	if q.smallNext() {
-		next = q.pop(&q.sparse).datagram
+		next = q.take().datagram
 		q.markSent(next)
 		d.carry(content{datagram: next, end: uint64(len(next.bytes))})
 	}

@@ -6,15 +6,23 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/base/pacing"
-	"larchway.example/larchway/internal/base/ring"
 	"larchway.example/larchway/internal/session/rate"
 	"larchway.example/larchway/internal/session/repair"
 	"larchway.example/larchway/internal/session/span"
 	"larchway.example/larchway/internal/session/wire"
 )
 
-// FlowID names a flow of datagrams. The client chooses ids, and they only grow.
+// FlowID names a flow of datagrams. The client chooses ids, and each user's only grow. The user is in
+// the bits from flowUserShift on. An exit of release 0.5 sees only a large number there.
 type FlowID uint64
+
+const flowUserShift = 40
+
+// NewFlowID returns the id of a user's nth flow.
+func NewFlowID(u User, n uint64) FlowID { return FlowID(u)<<flowUserShift | FlowID(n) }
+
+// User returns whose flow it is.
+func (id FlowID) User() User { return User(id >> flowUserShift) }
 
 // ErrDatagramSize reports a datagram longer than MaxDatagram.
 var ErrDatagramSize = errors.New("datagram too long")
@@ -57,6 +65,7 @@ type datagramSender struct {
 	next    uint64
 	carried int // see TakeCarried
 	held    int // memory of all unfinished datagrams
+	heldBy  userCounts
 	lastAt  Time
 	gap     time.Duration // between the last two datagrams
 	// share gives datagrams the first call on half of the rate. Beyond that
@@ -98,24 +107,26 @@ func (s *Session) SendCounted(now Time, flow FlowID, p []byte, payload int) erro
 	s.tidySoon()
 	q := &s.datagrams
 	q.gap, q.lastAt = now-q.lastAt, now
-	queue, cost := &q.bulk, len(p)+datagramCost
+	line := q.line(flow.User())
+	queue, cost := &line.bulk, len(p)+datagramCost
 	if len(p) <= smallDatagram && q.expedite(flow) {
-		queue = &q.sparse
+		queue = &line.sparse
 		s.call.written(now)
 		s.settleAll()
-	} else if q.waiting > max(s.roundBytes()/2, maxBurst) || !s.turns.ration.admit(now, len(p)) {
+	} else if (q.waiting+line.waiting)/2 > max(s.roundBytes()/2, maxBurst) || !s.turns.ration.admit(now, line.user, len(p)) {
 		return nil
 	}
-	if !s.affordsDatagram(q.held, cost) {
+	if !s.affordsDatagram(q.held, cost+q.heldBy[line.user]) { // a user leaves others as much as it holds
 		return nil
 	}
 	q.held += cost
+	q.heldBy.add(line.user, cost)
 	s.loan.Charge(cost)
 	s.stats.PayloadSent += uint64(len(p))
 	g := &datagram{flow: q.enter(flow), number: q.next, bytes: p, payload: payload, deadline: now + datagramLife + s.rtt()}
 	g.whole = g.frame(0, len(p)).Append(make([]byte, 0, repair.Padded(wire.DatagramHeaderSize(uint64(flow), q.next)+len(p)+1)))
 	g.bytes = g.whole[len(g.whole)-len(p):]
-	sparse := queue == &q.sparse
+	sparse := queue == &line.sparse
 	if g.flow.unfinished > 1 && sparse != g.flow.lastSparse {
 		q.mixedTo = now + callMemory
 	}
@@ -141,7 +152,7 @@ func (s *Session) dropStaleDatagrams() {
 // dropSentDatagrams keeps the next exit from delivering what the last one may have.
 func (s *Session) dropSentDatagrams() {
 	q := &s.datagrams
-	for _, queue := range []*ring.Queue[piece]{&q.sparse, &q.bulk} {
+	for queue := range q.queues {
 		for range queue.Len() {
 			if p := q.pop(queue); p.sent {
 				s.finishDatagram(p.datagram)
@@ -228,7 +239,7 @@ func (s *Session) pieceLost(p piece) {
 	case s.now >= p.deadline || s.Congested():
 		s.finishDatagram(p.datagram)
 	default:
-		s.datagrams.push(&s.datagrams.sparse, p)
+		s.datagrams.push(&p.flow.line.sparse, p)
 	}
 }
 
@@ -248,6 +259,7 @@ func (s *Session) finishDatagram(g *datagram) {
 	}
 	cost := len(g.bytes) + datagramCost
 	s.datagrams.held -= cost
+	s.datagrams.heldBy.add(g.flow.line.user, -cost)
 	s.loan.Charge(-cost)
 	g.finished, g.whole, g.bytes = true, nil, nil
 	if s.datagrams.leave(g.flow) && g.flow.closed {

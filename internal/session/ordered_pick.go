@@ -75,7 +75,7 @@ func (s *Session) pickPipe(usable []*path, kind work, l lane, next *Stream) (p *
 	if kind == workDatagram {
 		s.pipes.callTo = min(max(s.pipes.callTo, s.now)+maxCallGap, s.now+callMemory)
 	}
-	if p = s.callPipe(usable); kind == workDatagram && s.datagrams.sparse.Len() > 0 && p != nil && s.prompt(p) {
+	if p = s.callPipe(usable); kind == workDatagram && s.datagrams.sparseIsNext() && p != nil && s.prompt(p) {
 		return p, false // copies would only make holes for short flights
 	}
 	var b *block

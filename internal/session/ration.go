@@ -14,7 +14,8 @@ const datagramRations = 4
 type ration struct {
 	on      bool
 	spent   int
-	spentAt Time // of the last packet; its run may go on to its end
+	byUser  userCounts // of that, on datagrams
+	spentAt Time       // of the last packet; its run may go on to its end
 }
 
 func (r *ration) spend(now Time) {
@@ -24,15 +25,17 @@ func (r *ration) spend(now Time) {
 }
 
 // admit counts a datagram, and reports whether to send it.
-func (r *ration) admit(now Time, size int) bool {
+func (r *ration) admit(now Time, user User, size int) bool {
 	if size <= smallDatagram {
 		return true
 	}
-	if r.spent >= datagramRations*rationPackets {
+	if r.spent+r.byUser[user] >= datagramRations*rationPackets {
 		return false
 	}
-	for range 1 + size/(MaxPacket*3/2) {
-		r.spend(now)
+	if r.on {
+		packets := 1 + size/(MaxPacket*3/2)
+		r.spent, r.spentAt = r.spent+packets, now
+		r.byUser.add(user, packets)
 	}
 	return true
 }
@@ -43,6 +46,7 @@ func (s *Session) Ration(on, renew bool) {
 	r.on = on
 	if renew || !on {
 		r.spent = 0
+		clear(r.byUser)
 	}
 }
 

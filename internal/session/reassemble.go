@@ -64,7 +64,11 @@ func (s *Session) handleFlowClosed(flow FlowID) {
 	}
 	closed.Add(uint64(flow), uint64(flow)+1)
 	if closed.Len() > maxClosedFlows {
-		closed.Remove(0, closed.First().End)
+		oldest := closed.From(uint64(NewFlowID(flow.User(), 0)))
+		if oldest.End > uint64(flow) { // that user has no older one
+			oldest = closed.First()
+		}
+		closed.Remove(oldest.Start, oldest.End)
 	}
 	s.events.Push(Event{Kind: FlowClosed, Flow: flow})
 }

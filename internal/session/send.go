@@ -279,7 +279,7 @@ func (s *Session) haste(kind work, l lane, next *Stream) rate.Haste {
 	switch {
 	case kind == workRepair && s.repairDue().lane == flightLane:
 		return rate.Awaited
-	case kind == workRepair, l == shortLane, s.turns.classes[0].Len() > 0, kind == workDatagram && s.datagrams.sparse.Len() > 0:
+	case kind == workRepair, l == shortLane, s.turns.classes[0].Len() > 0, kind == workDatagram && s.datagrams.sparseIsNext():
 		return rate.Urgent
 	case l != noLane && s.blocks.on, kind == workStream && next.class() <= 1:
 		return rate.Awaited

@@ -284,7 +284,7 @@ func (s *Session) tidy() {
 	again := []bool{
 		s.decoder.Expiry() != Never, s.incoming.tidy(s, s.now), s.datagrams.len() > 0, s.unreceiptedSources() != 0,
 		s.events.Shrink(), s.unsent.Shrink(), s.waitingRead.Shrink(),
-		s.datagrams.sparse.Shrink(), s.datagrams.bulk.Shrink(), s.call.window.Shrink(),
+		s.datagrams.shrink(), s.call.window.Shrink(),
 	}
 	if slices.Contains(again, true) {
 		s.tidySoon()

@@ -18,7 +18,7 @@ func (st *Stream) SetUser(u User) {
 // UsersStreams returns how many streams this one's user has in a shared session, and otherwise zero.
 func (st *Stream) UsersStreams() int { return st.s.byUser[st.place.user] }
 
-// userCounts has the open streams of each user but user zero.
+// userCounts has a count for each user but user zero.
 type userCounts map[User]int
 
 func (c *userCounts) add(u User, n int) {

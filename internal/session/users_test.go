@@ -1,6 +1,7 @@
 package session_test
 
 import (
+	"encoding/binary"
 	"testing"
 	"time"
 
@@ -86,5 +87,34 @@ func TestTwentyThousandStreamsAreCarriedOnceTheExitHasRoom(t *testing.T) {
 	w.Run(time.Second)
 	if answered != streams || waits[0] > 500*time.Millisecond {
 		t.Errorf("%d streams were served, and a fetch beside them took %v", answered, waits[0])
+	}
+}
+
+func TestOneUsersDatagramsLeaveAnothersVideoCallOnTime(t *testing.T) {
+	for name, flood := range map[string]struct{ flows, size, each int }{
+		"one stream": {1, 1200, 14}, "many streams": {20, 1200, 2}, "many calls": {100, 200, 1},
+	} {
+		w := world(t, "clean,rate=10M,rtt=40ms", 1)
+		p := w.Connect(4)
+		const packets = 1000
+		call, timely := session.NewFlowID(2, 1), 0
+		p.Client.OnEvent = func(e session.Event) {
+			if e.Kind == session.Datagram && e.Flow == call && w.Now-time.Duration(binary.BigEndian.Uint64(e.Data)) < 150*time.Millisecond {
+				timely++
+			}
+		}
+		for range packets {
+			for i := range flood.flows * flood.each {
+				_ = p.Exit.SendDatagram(w.Now, session.NewFlowID(1, uint64(1+i%flood.flows)), make([]byte, flood.size))
+			}
+			_ = p.Exit.SendDatagram(w.Now, call, append(binary.BigEndian.AppendUint64(nil, uint64(w.Now)), make([]byte, 1192)...))
+			p.Exit.Flush()
+			w.Run(10 * time.Millisecond)
+		}
+		w.Run(time.Second)
+		t.Logf("beside %s, %d of %d were on time", name, timely, packets)
+		if timely < packets*9/10 {
+			t.Fail()
+		}
 	}
 }

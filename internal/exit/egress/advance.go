@@ -3,8 +3,6 @@ package egress
 import (
 	"net/netip"
 	"time"
-
-	"larchway.example/larchway/internal/fleet"
 )
 
 const (
@@ -26,21 +24,22 @@ type advance struct {
 }
 
 // advanceLocked gives an idle port to an account that has spent its allowance, if there are many.
-func (ps *ports) advanceLocked(now time.Time, account fleet.AccountID, from netip.Addr, to netip.AddrPort) (p *port, err error) {
-	q := &ps.queue
+func (ps *ports) advanceLocked(now time.Time, who member, from netip.Addr, to netip.AddrPort) (p *port, err error) {
+	q, account := &ps.queue, who.Holder
 	a := q.advances[account]
 	if a == nil {
 		a = new(advance)
 	}
 	way := way{from, classOf(to)}
-	if ps.affordsLocked(a.size+1, q.advanced+1, from) && ps.restedLocked(now, way) > leftRested {
+	own := min(int(ps.quota.HeldBy(who)), a.size) // one of several users leaves some for the others
+	if ps.affordsLocked(a.size+own+1, q.advanced+1, from) && ps.restedLocked(now, way) > leftRested+own/4 {
 		p, err = ps.bindLocked(now, from, to, &q.reserved)
 	}
 	if p == nil {
 		ps.quota.Dropped(account)
 		return nil, err
 	}
-	ps.quota.Charge(account, 1)
+	ps.quota.ChargeFor(who, 1)
 	a.size, a.from, q.advances[account] = a.size+1, from, a
 	p.advance, q.advanced = a, q.advanced+1
 	q.rested[way]--

@@ -115,7 +115,7 @@ func TestABufferThatLeapsPastItsLimitIsKeptAtTheLimit(t *testing.T) {
 	if err := setOption(raw, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, 2*maxBuffer); err != nil {
 		t.Skip("only root can make such a buffer at will:", err)
 	}
-	b := &receiveBuffer{floor: usualReceive, lender: &fakeTunnel{t: t}, guarantor: &fakeTunnel{t: t}, sock: testkit.Must(New(loopback).adopt(c, 0, func() {}))}
+	b := &receiveBuffer{floor: usualReceive, lender: &fakeTunnel{t: t}, guarantor: &fakeTunnel{t: t}, sock: testkit.Must(New(loopback).adopt(c, member{}, func() {}))}
 	defer b.sock.Close()
 	if b.review(1); b.charged() != maxBuffer || b.sock.receiveSize() > maxBuffer {
 		t.Errorf("%d bytes are charged, for a buffer of %d", b.charged(), b.sock.receiveSize())

@@ -34,7 +34,7 @@ func TestARuleCoversANameAndWhatItResolvesTo(t *testing.T) {
 func TestALookUpGivesOutNoAddressOfADeniedDomain(t *testing.T) {
 	e := talker(t, new(atomic.Pointer[netip.Addr])).egress
 	e.SetDenied(deny.NewList([]deny.Rule{testkit.Must(deny.Parse("test"))}))
-	if found, err := e.find(t.Context(), "echo.test", new(Dials)); !found.Exists || found.IPv4 != nil {
+	if found, err := e.find(t.Context(), "echo.test", new(Dials), 0); !found.Exists || found.IPv4 != nil {
 		t.Errorf("%v, %v", found, err)
 	}
 }

@@ -16,7 +16,7 @@ func TestOnlyBurstsWaitToDial(t *testing.T) {
 		burst := func(dials int) {
 			var d Dials
 			for range dials {
-				if err := d.await(t.Context(), shared); err != nil {
+				if err := d.await(t.Context(), 0, shared); err != nil {
 					t.Error(err)
 				}
 			}

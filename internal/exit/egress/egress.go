@@ -150,14 +150,14 @@ func (e *Egress) control(address string, raw syscall.RawConn, permits func(netip
 }
 
 // dialTCP blocks until one of the destination's addresses has answered.
-func (e *Egress) dialTCP(ctx context.Context, account fleet.AccountID, to dest.Addr, wide bool) (*net.TCPConn, error) {
+func (e *Egress) dialTCP(ctx context.Context, who member, to dest.Addr, wide bool) (*net.TCPConn, error) {
 	if e.denies(to) {
 		return nil, errForbidden
 	}
-	return e.dialChecked(ctx, account, to, wide, e.Permits)
+	return e.dialChecked(ctx, who, to, wide, e.Permits)
 }
 
-func (e *Egress) dialChecked(ctx context.Context, account fleet.AccountID, to dest.Addr, wide bool, permits func(netip.AddrPort) bool) (*net.TCPConn, error) {
+func (e *Egress) dialChecked(ctx context.Context, who member, to dest.Addr, wide bool, permits func(netip.AddrPort) bool) (*net.TCPConn, error) {
 	dialer := net.Dialer{KeepAliveConfig: keepAlive, Control: func(_, address string, raw syscall.RawConn) error {
 		limitWindow(raw)
 		if !wide {
@@ -168,7 +168,7 @@ func (e *Egress) dialChecked(ctx context.Context, account fleet.AccountID, to de
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	dial := func(ctx context.Context, addr netip.AddrPort) (*net.TCPConn, error) {
-		claim := portClaim{account, udpio.Unmap(addr)}
+		claim := portClaim{who, udpio.Unmap(addr)}
 		if !e.tcpPorts.take(claim) {
 			return nil, errNoPort
 		}
@@ -183,12 +183,12 @@ func (e *Egress) dialChecked(ctx context.Context, account fleet.AccountID, to de
 	if to.Name == "" {
 		return dial(ctx, to.AddrPort())
 	}
-	return reach.Dial(ctx, e.names, accountLookups{e.lookups, account}, to.Name, to.Port, dial)
+	return reach.Dial(ctx, e.names, accountLookups{e.lookups, who}, to.Name, to.Port, dial)
 }
 
 // chooseUDP blocks until it has an address of to's name that can be sent to, and that wanted accepts.
-func (e *Egress) chooseUDP(ctx context.Context, account fleet.AccountID, to dest.Addr, wanted func(netip.AddrPort) bool) (netip.AddrPort, error) {
-	return e.names.Choose(ctx, accountLookups{e.lookups, account}, to.Name, to.Port, func(addr netip.AddrPort) error {
+func (e *Egress) chooseUDP(ctx context.Context, who member, to dest.Addr, wanted func(netip.AddrPort) bool) (netip.AddrPort, error) {
+	return e.names.Choose(ctx, accountLookups{e.lookups, who}, to.Name, to.Port, func(addr netip.AddrPort) error {
 		if !e.Permits(addr) {
 			return errForbidden
 		}

@@ -45,14 +45,14 @@ func newLookups(r portRange, withheld *portSet, descriptors int, uncharged func(
 	return l
 }
 
-// accountLookups implements reach.Sockets.
+// accountLookups implements reach.Sockets for one user of an account.
 type accountLookups struct {
 	*lookups
-	account fleet.AccountID
+	who member
 }
 
 func (l accountLookups) TakeSpare() bool {
-	ok := l.spares.Take(l.account, 1)
+	ok := l.spares.TakeFor(l.who, 1)
 	if ok {
 		l.uncharged(1)
 	}
@@ -60,7 +60,7 @@ func (l accountLookups) TakeSpare() bool {
 }
 
 func (l accountLookups) ReturnSpare() {
-	l.spares.Release(l.account, 1)
+	l.spares.ChargeFor(l.who, -1)
 	l.uncharged(-1)
 }
 
@@ -68,12 +68,12 @@ func (l accountLookups) Source(server netip.Addr) netip.Addr { return l.source(s
 
 func (l accountLookups) DialResolver(ctx context.Context, from netip.Addr, server string) (net.Conn, error) {
 	for {
-		if l.queries.Take(l.account, 1) {
+		if l.queries.TakeFor(l.who, 1) {
 			conn, err := l.dialFromQueryPort(ctx, from, server)
 			if err == nil {
-				return query{conn.(*net.UDPConn), sync.OnceFunc(func() { l.queries.Release(l.account, 1) })}, nil
+				return query{conn.(*net.UDPConn), sync.OnceFunc(func() { l.queries.ChargeFor(l.who, -1) })}, nil
 			}
-			l.queries.Release(l.account, 1)
+			l.queries.ChargeFor(l.who, -1)
 			if !errors.Is(err, sockerr.AddrInUse) {
 				return nil, err
 			}

@@ -32,7 +32,7 @@ func TestNoFlowCanHaveThePortOfAQuery(t *testing.T) {
 
 func TestAnAccountLeavesQueryPortsToOthers(t *testing.T) {
 	l, server := newLookups(portRange{61400, 61527}, new(portSet), 0, nil), udpAddr(listenUDP(t)).String()
-	hog := accountLookups{l, 1}
+	hog := accountLookups{l, member{Holder: 1}}
 	for l.queries.Held(1) < 4 {
 		defer testkit.Must(hog.DialResolver(t.Context(), netip.Addr{}, server)).Close()
 	}
@@ -41,7 +41,7 @@ func TestAnAccountLeavesQueryPortsToOthers(t *testing.T) {
 	if _, err := hog.DialResolver(ctx, netip.Addr{}, server); !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("beyond its share, an account's query got %v", err)
 	}
-	testkit.Must(accountLookups{l, 2}.DialResolver(t.Context(), netip.Addr{}, server)).Close()
+	testkit.Must(accountLookups{l, member{Holder: 2}}.DialResolver(t.Context(), netip.Addr{}, server)).Close()
 }
 
 func TestAServerIsHeardOnlyByAFlowThatHasAskedIt(t *testing.T) {
@@ -190,7 +190,7 @@ func TestAnAddressWithNoRouteIsNotChosenForUDP(t *testing.T) {
 	cfg := loopback
 	cfg.Source, cfg.Allow = netip.MustParseAddr("198.51.100.254"), []netip.Prefix{netip.MustParsePrefix("198.51.100.0/24")}
 	cfg.Resolver = startResolver(t, resolveTo("198.51.100.7"))
-	if to, err := New(cfg).chooseUDP(t.Context(), 1, dest.Addr{Name: "far.test", Port: 9000}, func(netip.AddrPort) bool { return true }); !errors.Is(err, syscall.EADDRNOTAVAIL) {
+	if to, err := New(cfg).chooseUDP(t.Context(), member{Holder: 1}, dest.Addr{Name: "far.test", Port: 9000}, func(netip.AddrPort) bool { return true }); !errors.Is(err, syscall.EADDRNOTAVAIL) {
 		t.Errorf("chose %v, %v", to, err)
 	}
 }
@@ -204,7 +204,7 @@ func TestALookUpGivesOutNoAddressThatIsForbidden(t *testing.T) {
 	})
 	e := New(cfg)
 	for name, want := range map[string]string{"open.test": "{true [127.0.0.1] false}", "inside.test": "{true [] false}", "six.test": "{true [] false}", "none.test": "{false [] true}", `no\name.test`: "{false [] false}"} {
-		found, err := e.find(t.Context(), name, new(Dials))
+		found, err := e.find(t.Context(), name, new(Dials), 0)
 		if found, ok := dest.DecodeFound(found.Append(nil)); fmt.Sprint(found) != want || !ok || err != nil {
 			t.Errorf("%s: %v, %v", name, found, err)
 		}

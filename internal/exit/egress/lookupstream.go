@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"larchway.example/larchway/internal/base/dest"
+	"larchway.example/larchway/internal/base/share"
 	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/sys/dnsstub"
 )
@@ -28,7 +29,7 @@ func (e *Egress) startLookUp(name string, tunnel Tunnel) *lookUp {
 	l := &lookUp{cancel: cancel}
 	go func() {
 		defer cancel()
-		found, err := e.find(ctx, name, tunnel.Dials())
+		found, err := e.find(ctx, name, tunnel.Dials(), tunnel.UserNumber())
 		l.outcome.Store(&lookUpOutcome{found, err})
 		if !errors.Is(ctx.Err(), context.Canceled) {
 			tunnel.Wake()
@@ -38,11 +39,11 @@ func (e *Egress) startLookUp(name string, tunnel Tunnel) *lookUp {
 }
 
 // find gives out only addresses that clients may reach, so that they learn none of the exit's own network.
-func (e *Egress) find(ctx context.Context, name string, dials *Dials) (found dest.Found, err error) {
-	if err := dials.await(ctx, e.dials); err != nil {
+func (e *Egress) find(ctx context.Context, name string, dials *Dials, user share.User) (found dest.Found, err error) {
+	if err := dials.await(ctx, user, e.dials); err != nil {
 		return found, err
 	}
-	addrs, err := e.names.LookUp(ctx, accountLookups{e.lookups, dials.Account}, name)
+	addrs, err := e.names.LookUp(ctx, accountLookups{e.lookups, member{Holder: dials.Account, User: user}}, name)
 	if errors.Is(err, dnsstub.ErrNoAddress) {
 		return dest.Found{Bare: true}, nil
 	}

@@ -94,11 +94,11 @@ func (t *TCP) readHello(now session.Time) (next session.Time) {
 		}
 	}
 	t.caller, t.up.pending = nil, c.hello
-	t.startDial(func(ctx context.Context, account fleet.AccountID, wide bool) (*net.TCPConn, error) {
+	t.startDial(func(ctx context.Context, who member, wide bool) (*net.TCPConn, error) {
 		if !t.egress.admits(c) {
 			return nil, errForbidden
 		}
-		return t.egress.dialChecked(ctx, account, dest.FromAddrPort(c.port.Dial), wide, func(netip.AddrPort) bool { return true })
+		return t.egress.dialChecked(ctx, who, dest.FromAddrPort(c.port.Dial), wide, func(netip.AddrPort) bool { return true })
 	})
 	return session.Never
 }

@@ -59,11 +59,17 @@ const (
 	smallHolder = 16
 )
 
-// A User is a session, as far as ports are concerned.
+// A User is a session, or one of the people who share it, as far as ports are concerned.
 type User struct {
 	Account fleet.AccountID
 	Since   time.Duration // tells the account's sessions apart
+	Number  share.User    // zero unless the session is shared
 }
+
+// A member is an account and one of its users.
+type member = share.Member[fleet.AccountID]
+
+func (u User) member() member { return member{Holder: u.Account, User: u.Number} }
 
 // A port is a socket that is charged to an account.
 type port struct {
@@ -96,6 +102,7 @@ type ports struct {
 	began        time.Time
 	now          func() time.Time
 	opens, fresh share.Rates[fleet.AccountID]
+	usersOpens   share.Rates[member]
 	bind         func(netip.AddrPort) (*udpSocket, error)
 	forFlows     func() int // how many of the range are not withheld
 
@@ -144,18 +151,18 @@ func (g grant) isWait() bool { return g == delayed || g == throttled }
 
 // open returns a port on the address from, which may be used to send to a peer, or else why there is none.
 func (ps *ports) open(now time.Time, user User, from netip.Addr, to netip.AddrPort) (*port, grant) {
-	if !ps.opens.Allow(now.Sub(ps.began), user.Account, openGap, openBurst) {
+	if !ps.allowsOpen(now, user) {
 		ps.quota.Dropped(user.Account)
 		return nil, throttled
 	}
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	p, spent, err := ps.freshLocked(now, user.Account, from, to)
+	p, spent, err := ps.freshLocked(now, user.member(), from, to)
 	if p == nil && !ps.comingLocked() {
 		p = ps.reuseLocked(now, user, from, to)
 	}
 	if p == nil && spent {
-		p, err = ps.advanceLocked(now, user.Account, from, to)
+		p, err = ps.advanceLocked(now, user.member(), from, to)
 	}
 	switch {
 	case p != nil:
@@ -165,6 +172,7 @@ func (ps *ports) open(now time.Time, user User, from netip.Addr, to netip.AddrPo
 		return nil, unavailable
 	case ps.comingLocked():
 		ps.opens.Refund(user.Account, openGap) // it made no system call, and will ask again
+		ps.usersOpens.Refund(user.member(), 2*openGap)
 		ps.want()
 		return nil, delayed
 	case ps.yielded && len(ps.queue.reserved) == 0 && now.Sub(ps.lentAt) < loanPatience:
@@ -173,12 +181,22 @@ func (ps *ports) open(now time.Time, user User, from netip.Addr, to netip.AddrPo
 	return nil, refused
 }
 
+// allowsOpen reports whether a port may be asked for now. One of an account's users may ask half as often as all.
+func (ps *ports) allowsOpen(now time.Time, user User) bool {
+	at := now.Sub(ps.began)
+	if user.Number != 0 && !ps.usersOpens.Allow(at, user.member(), 2*openGap, openBurst/2) {
+		return false
+	}
+	return ps.opens.Allow(at, user.Account, openGap, openBurst)
+}
+
 // freshLocked gives an account a settled port, if it is within its share. spent says that it is,
 // but has used up its allowance of idle ports.
-func (ps *ports) freshLocked(now time.Time, account fleet.AccountID, from netip.Addr, to netip.AddrPort) (p *port, spent bool, err error) {
-	if ps.comingLocked() || !ps.quota.Take(account, 1) {
+func (ps *ports) freshLocked(now time.Time, who member, from netip.Addr, to netip.AddrPort) (p *port, spent bool, err error) {
+	if ps.comingLocked() || !ps.quota.TakeFor(who, 1) {
 		return nil, false, nil
 	}
+	account := who.Holder
 	if a := ps.queue.advances[account]; a != nil {
 		spent = true
 		if p, err = ps.bindLocked(now, from, to, &a.kept); p != nil {
@@ -191,7 +209,7 @@ func (ps *ports) freshLocked(now time.Time, account fleet.AccountID, from netip.
 		ps.quota.Dropped(account)
 	}
 	if p == nil {
-		ps.quota.Release(account, 1)
+		ps.quota.ChargeFor(who, -1)
 	}
 	return p, spent, err
 }
@@ -257,8 +275,8 @@ func (ps *ports) reuseLocked(now time.Time, user User, from netip.Addr, to netip
 				continue
 			}
 			ps.unwatchLocked(p)
-			ps.quota.Release(p.user.Account, 1)
-			ps.quota.Charge(user.Account, 1)
+			ps.quota.ChargeFor(p.user.member(), -1)
+			ps.quota.ChargeFor(user.member(), 1)
 			p.history = p.at(now)
 			if p.user != user {
 				p.unanswered = unknowable
@@ -330,6 +348,7 @@ func (ps *ports) listenLocked(now time.Time, p *port) (heard bool) {
 // settle gives back the ports that have been quiet for long enough.
 func (ps *ports) settle(now time.Time) {
 	ps.opens.Sweep(now.Sub(ps.began))
+	ps.usersOpens.Sweep(now.Sub(ps.began))
 	ps.fresh.Sweep(now.Sub(ps.began))
 	ps.hearLastReplies(now)
 	for ps.settleOne(now) {
@@ -420,7 +439,7 @@ func (ps *ports) requeueLocked(number uint16) {
 
 func (ps *ports) dropLocked(p *port) {
 	ps.unwatchLocked(p)
-	ps.quota.Release(p.user.Account, 1)
+	ps.quota.ChargeFor(p.user.member(), -1)
 	p.close()
 }
 

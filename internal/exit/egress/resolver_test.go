@@ -24,7 +24,7 @@ func TestOnlyAResolverSaysThatANameDoesNotExist(t *testing.T) {
 		resolver, cfg := listenUDP(t), loopback
 		cfg.Resolver = udpAddr(resolver)
 		go answerWith(resolver, code)
-		_, err := New(cfg).dialTCP(t.Context(), 1, dest.Addr{Name: "site.test", Port: 443}, false)
+		_, err := New(cfg).dialTCP(t.Context(), member{Holder: 1}, dest.Addr{Name: "site.test", Port: 443}, false)
 		if got := reasonFor(err); (got == session.ReasonNoSuchHost) != isMissing {
 			t.Errorf("%v became %v", code, got)
 		}
@@ -50,7 +50,7 @@ func answerWith(resolver *net.UDPConn, code dnsmessage.RCode) {
 
 func TestQueriesLeaveFromTheExitsAddress(t *testing.T) {
 	own := netip.MustParseAddr("11.22.33.2")
-	sockets := accountLookups{New(Config{Source: own}).lookups, 1}
+	sockets := accountLookups{New(Config{Source: own}).lookups, member{Holder: 1}}
 	for server, want := range map[string]netip.Addr{"11.22.44.53": own, "10.0.0.2": {}, "127.0.0.53": {}, "2a0f:1::53": {}} {
 		if got := sockets.Source(netip.MustParseAddr(server)); got != want {
 			t.Errorf("%s is asked from %v, want %v", server, got, want)
@@ -71,27 +71,30 @@ func TestAnAccountCannotFillTheResolver(t *testing.T) {
 			defer cancel()
 			return a.BeginQuestion(ctx, name) == nil
 		}
-		hog, open := accountLookups{l, 1}, 0
+		hog, open := accountLookups{l, member{Holder: 1}}, 0
 		for open < 75 && begins(hog, fmt.Sprintf("www.n%d.test.", open)) {
 			open++
 		}
-		if open == 75 || !begins(accountLookups{l, 2}, "other.test.") {
+		if open == 75 || !begins(accountLookups{l, member{Holder: 2}}, "other.test.") {
 			t.Errorf("one account has %d names open, and leaves another none", open)
 		}
 		if hog.EndQuestion("www.n0.test."); !begins(hog, "other.test.") {
 			t.Error("a question that has ended still counts")
 		}
-		retrier := accountLookups{l, 3}
-		for i := range 200 {
-			if begins(retrier, fmt.Sprintf("n%d.silent.test.", i)); !begins(retrier, "silent.test.") {
+		retrier := accountLookups{l, member{Holder: 3}}
+		for range 200 {
+			if !begins(retrier, "silent.test.") {
 				t.Fatal("the repeats of one name count apart")
 			}
+		}
+		for i := range 200 {
+			begins(retrier, fmt.Sprintf("n%d.silent.test.", i))
 		}
 		if !begins(retrier, "other.test.") {
 			t.Error("one silent domain keeps an account from all others")
 		}
 
-		names, silent := reach.New(netip.MustParseAddrPort("192.0.2.53:53"), netip.Addr{}), &silentResolver{accountLookups: accountLookups{l, 4}}
+		names, silent := reach.New(netip.MustParseAddrPort("192.0.2.53:53"), netip.Addr{}), &silentResolver{accountLookups: accountLookups{l, member{Holder: 4}}}
 		for i := range 1000 {
 			go func() { _, _ = names.LookUp(t.Context(), silent, fmt.Sprintf("www.n%d.test", i%100)) }()
 		}

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/base/dest"
-	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/base/share"
 	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/sys/poll"
 	"larchway.example/larchway/internal/sys/tcpsock"
@@ -51,13 +51,15 @@ type Guarantor interface {
 	Promise(n int)
 }
 
-// Tunnel is a stream as its TCP sees it. Wake and Dials may be called at any
+// Tunnel is a stream as its TCP sees it. Wake, Dials and UserNumber may be called at any
 // time, from any goroutine. The rest are called only from Connect, Serve and Cut.
 type Tunnel interface {
 	// Wake asks for a call to Serve.
 	Wake()
 	// Dials returns what all the streams of a session share.
 	Dials() *Dials
+	// UserNumber returns whose stream it is, in a session that several people share.
+	UserNumber() share.User
 
 	// Room is how much the next Write may carry. After a zero, the TCP waits
 	// for Writable.
@@ -143,13 +145,13 @@ func (e *Egress) Connect(to dest.Addr, tunnel Tunnel) *TCP {
 		tunnel.Wake()
 		return t
 	}
-	t.startDial(func(ctx context.Context, account fleet.AccountID, wide bool) (*net.TCPConn, error) {
-		return e.dialTCP(ctx, account, to, wide)
+	t.startDial(func(ctx context.Context, who member, wide bool) (*net.TCPConn, error) {
+		return e.dialTCP(ctx, who, to, wide)
 	})
 	return t
 }
 
-type dialFunc func(ctx context.Context, account fleet.AccountID, wide bool) (*net.TCPConn, error)
+type dialFunc func(ctx context.Context, who member, wide bool) (*net.TCPConn, error)
 
 func (t *TCP) startDial(open dialFunc) {
 	ctx, cancel := context.WithCancel(context.Background())
@@ -172,19 +174,19 @@ func (t *TCP) startDial(open dialFunc) {
 }
 
 func (e *Egress) connect(ctx context.Context, open dialFunc, tunnel Tunnel, wide bool) (*socket, error) {
-	if err := tunnel.Dials().await(ctx, e.dials); err != nil {
+	if err := tunnel.Dials().await(ctx, tunnel.UserNumber(), e.dials); err != nil {
 		return nil, err
 	}
-	account := tunnel.Dials().Account
-	conn, err := open(ctx, account, wide)
+	who := member{Holder: tunnel.Dials().Account, User: tunnel.UserNumber()}
+	conn, err := open(ctx, who, wide)
 	if err != nil {
 		return nil, err
 	}
-	return e.adopt(conn, account, tunnel.Wake)
+	return e.adopt(conn, who, tunnel.Wake)
 }
 
-func (e *Egress) adopt(conn *net.TCPConn, account fleet.AccountID, wake func()) (*socket, error) {
-	claim := portClaim{account, udpio.Unmap(conn.RemoteAddr().(*net.TCPAddr).AddrPort())}
+func (e *Egress) adopt(conn *net.TCPConn, who member, wake func()) (*socket, error) {
+	claim := portClaim{who, udpio.Unmap(conn.RemoteAddr().(*net.TCPAddr).AddrPort())}
 	polled, err := e.cfg.Sockets.AdoptTCP(conn, wake)
 	if err != nil {
 		return nil, err

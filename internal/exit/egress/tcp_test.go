@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/base/dest"
+	"larchway.example/larchway/internal/base/share"
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/lab/lease"
 	"larchway.example/larchway/internal/session"
@@ -97,6 +98,8 @@ func (f *fakeTunnel) with(do func()) {
 	defer f.mu.Unlock()
 	do()
 }
+
+func (f *fakeTunnel) UserNumber() share.User { return 0 }
 
 func (f *fakeTunnel) Dials() *Dials       { return &f.dials }
 func (f *fakeTunnel) Room() (n int)       { f.with(func() { n = f.room }); return n }

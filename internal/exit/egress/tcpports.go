@@ -40,9 +40,12 @@ type tcpPorts struct {
 }
 
 type portClaim struct {
-	account fleet.AccountID
-	to      netip.AddrPort
+	who member
+	to  netip.AddrPort
 }
+
+// ofAccount returns the claim under which all of the account's users count together.
+func (c portClaim) ofAccount() portClaim { return portClaim{member{Holder: c.who.Holder}, c.to} }
 
 type heldPorts struct{ open, waiting int }
 
@@ -75,10 +78,13 @@ func newTCPPorts(ports int) *tcpPorts {
 func (p *tcpPorts) take(c portClaim) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	own, taken := p.held[c], p.taken[c.to]
+	own, taken := p.held[c.ofAccount()], p.taken[c.to]
+	if c.who.User != 0 { // its ports count twice, which leaves some for the account's other users
+		own.open, own.waiting = own.open+p.held[c].open, own.waiting+p.held[c].waiting
+	}
 	slowsOthers := own.open >= ownPorts && own.open-ownPorts >= extraFactor*(p.quick-taken.open)
 	if slowsOthers || own.all() >= p.perDestination-taken.all() {
-		p.extra.Dropped(c.account)
+		p.extra.Dropped(c.who.Holder)
 		return false
 	}
 	p.chargeLocked(c)
@@ -93,8 +99,8 @@ func (p *tcpPorts) charge(c portClaim) {
 }
 
 func (p *tcpPorts) chargeLocked(c portClaim) {
-	if p.held[c].open >= ownPorts {
-		p.extra.Charge(c.account, 1)
+	if p.held[c.ofAccount()].open >= ownPorts {
+		p.extra.Charge(c.who.Holder, 1)
 	}
 	p.addLocked(c, heldPorts{open: 1})
 }
@@ -103,8 +109,8 @@ func (p *tcpPorts) release(c portClaim) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.addLocked(c, heldPorts{open: -1})
-	if p.held[c].open >= ownPorts {
-		p.extra.Release(c.account, 1)
+	if p.held[c.ofAccount()].open >= ownPorts {
+		p.extra.Release(c.who.Holder, 1)
 	}
 }
 
@@ -126,6 +132,9 @@ func (p *tcpPorts) expire(now time.Time) {
 }
 
 func (p *tcpPorts) addLocked(c portClaim, more heldPorts) {
-	addPorts(p.held, c, more)
+	addPorts(p.held, c.ofAccount(), more)
+	if c.who.User != 0 {
+		addPorts(p.held, c, more)
+	}
 	addPorts(p.taken, c.to, more)
 }

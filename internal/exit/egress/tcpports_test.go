@@ -49,13 +49,13 @@ func TestManyAccountsLeavePortsToADestination(t *testing.T) {
 	p, site, taken := newTCPPorts(ports), somePeer(443), 0
 	for range 2 * ownPorts {
 		for account := range fleet.AccountID(hogs) {
-			if p.take(portClaim{account, site}) {
+			if p.take(portClaim{member{Holder: account}, site}) {
 				taken++
 			}
 		}
 	}
 	for i := range 6 { // a browser's
-		if taken >= ports || !p.take(portClaim{hogs, site}) {
+		if taken >= ports || !p.take(portClaim{member{Holder: hogs}, site}) {
 			t.Fatalf("with %d ports taken, another account got %d", taken, i)
 		}
 	}
@@ -91,7 +91,7 @@ func TestAnAccountLacksPortsOnlyWhereTheyAreScarce(t *testing.T) {
 	const ports = 28_232
 	p := newTCPPorts(ports)
 	takeAll := func(account fleet.AccountID, site uint16) (n int) {
-		for p.take(portClaim{account, somePeer(site)}) {
+		for p.take(portClaim{member{Holder: account}, somePeer(site)}) {
 			n++
 		}
 		return n

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/base/dest"
-	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/session"
 )
 
@@ -163,12 +162,12 @@ func (f *Flow) lookUp(n *name, searched []netip.AddrPort) bool {
 	if f.unpaid {
 		return false
 	}
-	answer, account := new(atomic.Pointer[choice]), f.owner.User().Account
+	answer, who := new(atomic.Pointer[choice]), f.owner.User().member()
 	n.answer = answer
 	go func() {
 		ctx, cancel := context.WithTimeout(f.ctx, lookupTimeout)
 		defer cancel()
-		answer.Store(new(f.egress.searchOn(ctx, account, n.dest, searched)))
+		answer.Store(new(f.egress.searchOn(ctx, who, n.dest, searched)))
 		f.owner.Release()
 		f.owner.Wake()
 	}()
@@ -176,10 +175,10 @@ func (f *Flow) lookUp(n *name, searched []netip.AddrPort) bool {
 }
 
 // searchOn blocks until it knows where a name's datagrams go next. UDP has no way to report an error.
-func (e *Egress) searchOn(ctx context.Context, account fleet.AccountID, to dest.Addr, searched []netip.AddrPort) choice {
+func (e *Egress) searchOn(ctx context.Context, who member, to dest.Addr, searched []netip.AddrPort) choice {
 	var mu sync.Mutex
 	var listed []netip.AddrPort
-	addr, err := e.chooseUDP(ctx, account, to, func(addr netip.AddrPort) bool {
+	addr, err := e.chooseUDP(ctx, who, to, func(addr netip.AddrPort) bool {
 		mu.Lock()
 		defer mu.Unlock()
 		listed = append(listed, addr)

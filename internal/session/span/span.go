@@ -26,6 +26,14 @@ func (s *Set) First() Span {
 	return s.spans[0]
 }
 
+// From returns the lowest range that ends at or after v, or an empty one.
+func (s *Set) From(v uint64) Span {
+	if i := s.search(v); i < len(s.spans) {
+		return s.spans[i]
+	}
+	return Span{}
+}
+
 // Prefix returns the lowest integer that is not in the set.
 func (s *Set) Prefix() uint64 {
 	if first := s.First(); first.Start == 0 {
