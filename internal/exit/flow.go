@@ -73,7 +73,7 @@ func (s *live) onDatagram(now session.Time, id session.FlowID, p []byte) {
 func (f *flow) tellIfRefused() {
 	if !f.finished && f.Refused() {
 		f.session.tellEvicted(f.id)
-		f.session.refusePort(f.session.exit.now(), f.id.User())
+		f.session.refusePort(f.session.exit.now(), f.user)
 	}
 }
 
@@ -85,7 +85,7 @@ func (s *live) openFlow(id session.FlowID) *flow {
 	if !s.admitsSocket(user, len(s.flows), len(s.usersFlows[user])) {
 		return nil
 	}
-	f := &flow{socket: socket{session: s, due: session.Never}, id: id}
+	f := &flow{socket: socket{session: s, user: user, due: session.Never}, id: id}
 	f.serve = f.serveUDP
 	f.Association = s.exit.env.Egress.NewFlow(f)
 	if s.flows == nil {
@@ -237,13 +237,13 @@ func (s *live) closeIdleFlows(now session.Time) {
 // The rest implements egress.FlowOwner.
 
 func (f *flow) User() egress.User {
-	return egress.User{Account: f.session.account.ID, Since: f.session.opened, Number: share.User(f.id.User())}
+	return egress.User{Account: f.session.account.ID, Since: f.session.opened, Number: share.User(f.user)}
 }
 
 func (f *flow) Away() time.Duration { return f.session.away }
 
 func (f *flow) Reserve() bool {
-	ok := f.session.admitsSocket(f.id.User(), 0, 0)
+	ok := f.session.admitsSocket(f.user, 0, 0)
 	if ok {
 		f.charge(1)
 	}
@@ -253,7 +253,7 @@ func (f *flow) Reserve() bool {
 func (f *flow) Release() { f.charge(-1) }
 
 func (f *flow) charge(n int32) {
-	f.session.countSockets(f.id.User(), int64(n))
+	f.session.countSockets(f.user, int64(n))
 	f.session.exit.memory.chargeSockets(int64(n), egress.UDPCost, egress.UDPKernelCost)
 }
 

@@ -17,6 +17,7 @@ const lookGap = 10 * time.Microsecond
 // A socket is a stream or flow, as its session's turns see it.
 type socket struct {
 	session *live
+	user    session.User
 	serve   func(now session.Time) (next session.Time)
 	woken   atomic.Bool
 
@@ -127,7 +128,8 @@ func (s *live) within(f func(now session.Time)) {
 // hop has, could take the session's whole share. Its streams would then each send only their floor in a round trip.
 func (k *socket) Borrow(n int) bool {
 	s := k.session
-	if s.buffers+n > s.core.Share()/4*3 || !s.core.Borrow(n) {
+	own := min(s.core.Borrowed(k.user), s.buffers)
+	if s.buffers+own/3+n > s.core.Share()/4*3 || !s.core.Borrow(k.user, n) {
 		return false
 	}
 	k.borrowed += n
@@ -140,6 +142,6 @@ func (k *socket) Borrow(n int) bool {
 func (k *socket) Repay(n int) {
 	k.borrowed -= n
 	k.session.buffers -= n
-	k.session.core.Repay(n)
+	k.session.core.Repay(k.user, n)
 	k.session.exit.memory.kernel.Add(-int64(n))
 }

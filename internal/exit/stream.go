@@ -45,7 +45,6 @@ const (
 type stream struct {
 	socket
 	core *session.Stream
-	user session.User
 	cost int64 // of the floors
 
 	// tcp is nil once the socket is closed and its last word is recorded.
@@ -188,7 +187,7 @@ func (st *stream) closeSocket() {
 
 // cover has the floors pay for n bytes of the session's loan, in place of those so far.
 func (st *stream) cover(n int) {
-	st.session.core.Repay(n - st.covered)
+	st.session.core.Repay(0, n-st.covered)
 	st.session.exit.memory.floors.Add(int64(n - st.covered))
 	st.covered = n
 }
@@ -307,7 +306,7 @@ func (st *stream) Widen() bool {
 		st.width = byFloors
 		s.use.Wide.Add(1)
 		m.floors.Add(wideCost)
-	case s.core.Borrow(wideCost):
+	case s.core.Borrow(st.user, wideCost):
 		st.width = byLoan
 	default:
 		return false
@@ -338,7 +337,7 @@ func (st *stream) unwiden() {
 		st.session.use.Wide.Add(-1)
 		m.floors.Add(-wideCost)
 	case byLoan:
-		st.session.core.Repay(wideCost)
+		st.session.core.Repay(st.user, wideCost)
 	}
 	m.kernel.Add(-egress.WideKernelCost)
 	st.width = narrow

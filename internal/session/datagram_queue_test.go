@@ -126,7 +126,7 @@ func TestPausedDownloadsLeaveAVideoCallItsMemory(t *testing.T) {
 	w := world(t, "open,rtt=100ms", 1)
 	p := w.Connect(4)
 	p.Exit.Pool.Resize(10 << 20)
-	for p.Exit.Borrow(64 << 10) { // as their sockets' buffers do
+	for p.Exit.Borrow(0, 64<<10) { // as their sockets' buffers do
 		continue
 	}
 	for range 3 {

@@ -13,7 +13,7 @@ func TestANewStreamIsFastThoughPausedOnesHoldItsShareOfTheExit(t *testing.T) {
 		w := world(t, "clean", 1)
 		p := w.Connect(4)
 		p.Exit.Pool.Resize(10 << 20)
-		for besidePaused && p.Exit.Borrow(64<<10) { // as their sockets' buffers do
+		for besidePaused && p.Exit.Borrow(0, 64<<10) { // as their sockets' buffers do
 			continue
 		}
 		for range 3 { // other sessions come, and its share shrinks

@@ -100,6 +100,8 @@ type Session struct {
 	loan   *budget.Loan
 	// What streams hold of the loan.
 	sending, receiving budget.Part
+	portions           map[User]portions // of those, for each user but user zero
+	borrowed           userCounts        // see Borrow
 	random             *rand.Rand
 	now                Time // of the latest call
 	events             ring.Queue[Event]
@@ -203,15 +205,26 @@ func (s *Session) Close() {
 
 // Borrow charges n bytes that the driver holds for this session, such as a
 // socket's buffer, if they leave most of the session's share to its streams.
-func (s *Session) Borrow(n int) bool {
-	return 2*n <= s.loan.Headroom() && s.loan.Take(n)
+// One of several users also leaves the others a third of what it has borrowed.
+func (s *Session) Borrow(u User, n int) bool {
+	if 2*n+s.borrowed[u]/3 > s.loan.Headroom() || !s.loan.Take(n) {
+		return false
+	}
+	s.borrowed.add(u, n)
+	return true
 }
+
+// Borrowed returns how much Borrow has charged for a user of a shared session, and otherwise zero.
+func (s *Session) Borrowed(u User) int { return s.borrowed[u] }
 
 // Share returns how many bytes the session may borrow in all, with those that it holds.
 func (s *Session) Share() int { return s.loan.Held() + s.loan.Headroom() }
 
 // Repay undoes Borrow.
-func (s *Session) Repay(n int) { s.loan.Charge(-n) }
+func (s *Session) Repay(u User, n int) {
+	s.loan.Charge(-n)
+	s.borrowed.add(u, -n)
+}
 
 // Stats is a snapshot of a session's figures.
 type Stats struct {

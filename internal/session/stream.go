@@ -70,7 +70,7 @@ func (s *Session) newStream() *Stream {
 // unopen leaves all but the bytes written as they are before the open is sent.
 func (st *Stream) unopen() {
 	s := st.s
-	st.id, st.place, st.in = 0, place{user: st.place.user}, stream.NewReceiver(&s.receiving, initialCredit)
+	st.id, st.place, st.in = 0, place{user: st.place.user}, stream.NewReceiver(s.portionsOf(st.place.user).receiving, initialCredit)
 	st.openSignal = signal{kind: openSignal, stream: st}
 	st.window = window{signal: signal{kind: windowSignal, stream: st}, size: s.firstWindow(), offered: initialCredit}
 }

@@ -1,6 +1,9 @@
 package session
 
-import "larchway.example/larchway/internal/base/ring"
+import (
+	"larchway.example/larchway/internal/base/ring"
+	"larchway.example/larchway/internal/session/budget"
+)
 
 // A User is one of the people who share a session, as a gateway's devices do. A session
 // that is not shared has only user zero.
@@ -13,6 +16,25 @@ func (st *Stream) SetUser(u User) {
 		s.byUser.add(u, 1)
 	}
 	st.place.user = u
+	memory := st.s.portionsOf(u)
+	st.out.SetLoan(memory.sending)
+	st.in.SetLoan(memory.receiving)
+}
+
+// portions are where one user's streams borrow memory.
+type portions struct{ sending, receiving *budget.Part }
+
+func (s *Session) portionsOf(u User) portions {
+	if u == 0 {
+		return portions{&s.sending, &s.receiving}
+	}
+	if s.portions == nil {
+		s.portions = map[User]portions{}
+	}
+	if _, ok := s.portions[u]; !ok {
+		s.portions[u] = portions{s.sending.Portion(), s.receiving.Portion()}
+	}
+	return s.portions[u]
 }
 
 // UsersStreams returns how many streams this one's user has in a shared session, and otherwise zero.

@@ -118,3 +118,41 @@ func TestOneUsersDatagramsLeaveAnothersVideoCallOnTime(t *testing.T) {
 		}
 	}
 }
+
+func TestOneUserCannotBorrowAllOfASessionsMemory(t *testing.T) {
+	exit := world(t, "clean", 1).Connect(1).Exit
+	borrowAll := func(user session.User) int {
+		for exit.Borrow(user, 1<<10) {
+		}
+		return exit.Borrowed(user)
+	}
+	if first, second := borrowAll(1), borrowAll(2); second < first/10 {
+		t.Errorf("beside one user's %d bytes, another got %d", first, second)
+	}
+}
+
+func TestOneUsersUnreadDownloadsLeaveAnothersTheLink(t *testing.T) {
+	testkit.Slow(t)
+	w := world(t, "clean", 1)
+	p := w.Connect(4)
+	download := func(user session.User) *model.Conn {
+		c := p.Open()
+		c.App.Stream.SetUser(user)
+		c.App.Send(1)
+		c.Origin.Send(1 << 30)
+		return c
+	}
+	for range 30 {
+		for range 20 {
+			download(1).App.Paused = true
+		}
+		w.Run(time.Second)
+	}
+	w.Run(10 * time.Second)
+	c := download(2)
+	w.Run(5 * time.Second)
+	t.Logf("it got %d bytes in 5 s", c.App.Read)
+	if c.App.Read < 10e6 {
+		t.Fail()
+	}
+}

@@ -131,15 +131,29 @@ func (l *Loan) Close() {
 // two thirds of the session's share, so that uploads never starve downloads,
 // nor the other way round.
 type Part struct {
-	Loan *Loan
-	held int
+	Loan  *Loan
+	held  int
+	whole *Part // set if this is one user's portion of that
 }
 
+// Portion returns the part for one of a shared session's users. It may take
+// three quarters of what the others leave it, so the next user always finds some.
+func (p *Part) Portion() *Part { return &Part{Loan: p.Loan, whole: p} }
+
 // Headroom returns how much more the direction may borrow now.
-func (p *Part) Headroom() int { return min(p.Loan.Headroom(), p.Loan.share()/3*2-p.held) }
+func (p *Part) Headroom() int {
+	if p.whole != nil {
+		return (p.whole.Headroom()+p.held)/4*3 - p.held
+	}
+	return min(p.Loan.Headroom(), p.Loan.share()/3*2-p.held)
+}
 
 // Charge is Loan.Charge.
 func (p *Part) Charge(n int) {
 	p.held += n
-	p.Loan.Charge(n)
+	if p.whole != nil {
+		p.whole.Charge(n)
+	} else {
+		p.Loan.Charge(n)
+	}
 }

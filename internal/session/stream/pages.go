@@ -50,6 +50,13 @@ func (p *pages) setFloor(n int) {
 	p.loan.Charge(p.borrowed() - before)
 }
 
+// setLoan moves what is borrowed to another part.
+func (p *pages) setLoan(loan *budget.Part) {
+	p.loan.Charge(-p.borrowed())
+	p.loan = loan
+	p.loan.Charge(p.borrowed())
+}
+
 // allowance returns how far past start the pages may reach. A stream takes
 // only three quarters of what its session could still lend it, which leaves some
 // for the next.

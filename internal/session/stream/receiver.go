@@ -33,6 +33,9 @@ func NewReceiver(loan *budget.Part, credit uint64) Receiver {
 // SetFloor sets what it may hold without borrowing.
 func (r *Receiver) SetFloor(n int) { r.pages.setFloor(n) }
 
+// SetLoan sets where it borrows.
+func (r *Receiver) SetLoan(loan *budget.Part) { r.pages.setLoan(loan) }
+
 // Contiguous returns the number of bytes that have arrived in order.
 func (r *Receiver) Contiguous() uint64 { return r.arrived.Prefix() }
 

@@ -31,6 +31,9 @@ func NewSender(loan *budget.Part, credit uint64) Sender {
 // SetFloor sets what it may hold without borrowing.
 func (s *Sender) SetFloor(n int) { s.pages.setFloor(n) }
 
+// SetLoan sets where it borrows.
+func (s *Sender) SetLoan(loan *budget.Part) { s.pages.setLoan(loan) }
+
 // Written returns the number of bytes written.
 func (s *Sender) Written() uint64 { return s.written }
 
