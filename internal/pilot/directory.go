@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/pilot/contacts"
 	"larchway.example/larchway/internal/pilot/ways"
 )
@@ -18,6 +19,15 @@ type Memory struct {
 // Memory returns a snapshot, which shares nothing that the Pilot changes.
 func (p *Pilot) Memory(now Time) Memory {
 	return Memory{Saved: p.dir.Save(), Record: p.history.Record.Shifted(-now)}
+}
+
+// suitedTo returns what a client with an invite may keep of m. A hop can be seized, so it
+// keeps nothing that was learned with another account, such as a person's on the same machine.
+func (m Memory) suitedTo(invite *fleet.Invite) Memory {
+	if own, all := m.Only(invite.Account.ID); invite.IsHop() && !all {
+		return Memory{Saved: own}
+	}
+	return m
 }
 
 // learnCard keeps a signed exit card, and returns that exit.

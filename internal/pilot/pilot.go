@@ -155,6 +155,7 @@ type Pilot struct {
 
 // New returns a Pilot that is about to dial.
 func New(now Time, c Config) *Pilot {
+	c.Memory = c.Memory.suitedTo(c.Invite)
 	p := &Pilot{
 		rng: rand.New(rand.NewChaCha8(c.Seed)), dir: contacts.New(c.Invite, c.Memory.Saved),
 		trial: trial{proven: c.Invite}, activity: activity{since: now, saveData: c.SaveData}, dirty: true, wake: session.Never,

@@ -145,6 +145,16 @@ func (s Saved) latestFirst() []Saved {
 	return append([]Saved{s}, former...)
 }
 
+// Only returns what was learned with one account's invites, and whether that is all of s.
+func (s Saved) Only(account fleet.AccountID) (own Saved, all bool) {
+	runs := slices.DeleteFunc(s.latestFirst(), func(run Saved) bool { return run.Account != account })
+	if len(runs) > 0 {
+		own = runs[0]
+		own.Former = runs[1:]
+	}
+	return own, len(runs) == 1+len(s.Former)
+}
+
 func (d *Directory) keepFormer(runs []Saved) {
 	runs = slices.DeleteFunc(slices.Clone(runs), func(s Saved) bool { return s.Invite == d.invite || len(s.Relays) == 0 })
 	d.former = runs[:min(len(runs), maxFormer)]
