@@ -124,6 +124,14 @@ func (n *Node) knownAddrs() []netip.Addr {
 	return addrs
 }
 
+// checkNodesPoolChange keeps gates and other relays apart. Clients keep using a relay that they know, whichever pool it moves to.
+func checkNodesPoolChange(before, after *Node) error {
+	if before.Pool != after.Pool && (before.IsGate() || after.IsGate()) {
+		return errors.New("a relay cannot move into or out of a hop's pool, since those who know it would go on using it; retire it, and add another")
+	}
+	return nil
+}
+
 // checkPoolChange keeps a hop's account confined, and a person's usable. A hop would keep all that it had learned in another pool.
 func checkPoolChange(before, after fleet.Account) error {
 	if before.Pool != after.Pool && (before.IsHop() || after.IsHop()) {

@@ -221,6 +221,9 @@ func (a *Authority) changed(name string, edit func(*NodeSpec, *fleet.State) erro
 	if err := edit(&n.NodeSpec, &n.State); err != nil {
 		return nil, err
 	}
+	if err := checkNodesPoolChange(old, n); err != nil {
+		return nil, err
+	}
 	if n.Settings.Listen == old.Settings.Listen && !slices.Contains(n.Given, "listen") {
 		n.Settings.Follow(old.Addr, n.Addr)
 	}
