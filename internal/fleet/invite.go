@@ -26,9 +26,10 @@ import (
 const (
 	InviteScheme = "larchway://"
 
+	// Format 5 is format 4, and says that the link is a hop's where its token cannot.
 	// Format 3 has only the usual endpoints, and format 2 also has no cells.
 	// Format 1 also has no key, no mirrors, and one revision for all relays.
-	inviteFormat  = 4
+	inviteFormat  = 5
 	inviteHeadLen = 3
 	maxPastedLen  = 64 << 10
 )
@@ -40,7 +41,7 @@ var (
 	inviteEncoding = base32.StdEncoding.WithPadding(base32.NoPadding)
 	schemePattern  = regexp.MustCompile(`(?i)` + InviteScheme)
 	// linkPattern is how a link goes on, and words do not: with a low format, and then a length under 8 KB.
-	linkPattern = regexp.MustCompile(`(?i)^A[EIMQ][A-P][A-Z2-7]{40}`)
+	linkPattern = regexp.MustCompile(`(?i)^A[EIMQU][A-P][A-Z2-7]{40}`)
 )
 
 // An Invite is all that a client needs to get online. It is a secret.
@@ -55,7 +56,12 @@ type Invite struct {
 
 	Mirrors   []Mirror  // where to fetch its relays when all are blocked
 	MirrorKey MirrorKey // zero without Mirrors
+
+	markedAsHop bool // it was read from a link of format 5
 }
+
+// IsHop reports whether the link is a hop's. A logged token has no pool, so the Account of a link that was read may not say.
+func (inv *Invite) IsHop() bool { return inv.markedAsHop || inv.Account.IsHop() }
 
 // Addresses returns all at which the holder can reach a relay.
 func (inv *Invite) Addresses() []Relay { return slices.Concat(inv.Relays, inv.Cells.Relays()) }
@@ -65,6 +71,8 @@ func (inv *Invite) format() byte {
 	switch {
 	case inv.Key == nil:
 		return 1
+	case inv.IsHop() && inv.Account.Link != Link{}:
+		return 5
 	case slices.ContainsFunc(inv.Addresses(), func(r Relay) bool { return !r.Endpoints.usual() }):
 		return 4
 	case len(inv.Cells.Addresses) > 0:
@@ -224,6 +232,7 @@ func (inv *Invite) read(format byte, s cryptobyte.String) bool {
 	if format > 1 {
 		inv.Key = new(AccountKey)
 	}
+	inv.markedAsHop = format == 5
 	if inv.Key != nil && !s.CopyBytes(inv.Key[:]) || !s.ReadUint8(&exits) {
 		return false
 	}

@@ -126,7 +126,7 @@ func (k MirrorKey) Open(file []byte) (asOf uint64, list, cells []byte, err error
 
 // addMirrors leaves them out of a hop's link, whoever has made it. A mirror may be on a node's machine.
 func (inv *Invite) addMirrors(b *cryptobyte.Builder) {
-	if inv.Account.IsHop() {
+	if inv.IsHop() {
 		b.AddUint8(0)
 		return
 	}

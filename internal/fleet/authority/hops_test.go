@@ -153,3 +153,29 @@ func TestAnotherCopyOfTheFolderKeepsARelayBehindItsHop(t *testing.T) {
 		t.Errorf("signed again, the relay is behind %q at %v", hop, addrs)
 	}
 }
+
+func TestARelayStaysAGateOrAnOrdinaryOne(t *testing.T) {
+	a := withHop(t)
+	for _, move := range [][2]string{{"r1", "hop:h1"}, {"g1", ""}, {"g1", "hop:h2"}} {
+		_, err := a.ChangeNode(move[0], "", func(s *NodeSpec, _ *fleet.State) error {
+			s.Pool = move[1]
+			return nil
+		})
+		if err == nil || !strings.Contains(err.Error(), "into or out of a hop's pool") {
+			t.Errorf("moving %s to the pool %q gave: %v", move[0], move[1], err)
+		}
+	}
+}
+
+func TestAReplacedLinkStillSaysWhetherItIsAHops(t *testing.T) {
+	a := withHop(t)
+	for name, pool := range map[string]string{"hop": "hop:h1", "ada": ""} {
+		testkit.Must(a.AddUser(name, fleet.Account{Pool: pool}))
+		testkit.Check(t, a.ReplaceLink(testkit.Must(a.FindUsers(name))[0]))
+		link := a.InviteTo(testkit.Must(a.FindUsers(name))[0]).String()
+		invite := testkit.Must(fleet.ParseInvite("larchway:// links are secret: " + link))
+		if invite.IsHop() != (name == "hop") || invite.String() != link {
+			t.Errorf("%s's link is a hop's: %t; it is written as it was read: %t", name, invite.IsHop(), invite.String() == link)
+		}
+	}
+}
