@@ -64,7 +64,7 @@ func RunHop(ctx context.Context, config Config, users hop.Config) error {
 	var crowd crowding
 	current := func() report.Status {
 		st := c.Status()
-		st.Warning = cmp.Or(crowd.warning(), st.Warning)
+		st.Warning = cmp.Or(ports.Warning(), crowd.warning(), st.Warning)
 		return st
 	}
 	page := status.NewServer(current, address.Password, address.Key)

@@ -11,14 +11,18 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"larchway.example/larchway/client"
+	"larchway.example/larchway/internal/base/ctxtime"
 	"larchway.example/larchway/internal/base/dest"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/front"
 	"larchway.example/larchway/internal/sys/udpio"
 )
+
+const lineCheckEvery = 500 * time.Millisecond
 
 // Config says where users reach a hop.
 type Config struct {
@@ -35,8 +39,11 @@ type Config struct {
 
 // A Hop has its ports open.
 type Hop struct {
-	ports []*port
-	users users
+	config Config
+	ports  []*port
+	line   int                    // the index of UsersOn when the ports were opened
+	deaf   atomic.Pointer[string] // why the ports are closed, while they are
+	users  users
 }
 
 type port struct {
@@ -54,25 +61,49 @@ func Open(ctx context.Context, config Config, session *client.Config) (*Hop, err
 		if err := cmp.Or(checkInterface(config.LeaveBy), checkReplies(config.LeaveBy)); err != nil {
 			return nil, fmt.Errorf("--leave-by: %w", err)
 		}
-		session.Control = keepTo(config.LeaveBy)
+		session.Control = leaveBy(config.LeaveBy)
 		session.VPNs = append(session.VPNs, config.LeaveBy) // so that no dial goes round it
 	}
-	var listener net.ListenConfig
-	listener.SetMultipathTCP(false) // such a socket refuses package tcpsock's options
 	if config.UsersOn != "" {
 		if err := checkInterface(config.UsersOn); err != nil {
 			return nil, fmt.Errorf("--users-on: %w", err)
 		}
-		listener.Control = keepTo(config.UsersOn)
 	}
-	h := new(Hop)
-	for _, addr := range config.Ports {
-		if err := h.openPort(ctx, listener, addr, config.UDP); err != nil {
-			h.Close()
-			return nil, fmt.Errorf("--port: %w", err)
-		}
+	h := &Hop{config: config}
+	if err := h.openPorts(ctx); err != nil {
+		return nil, fmt.Errorf("--port: %w", err)
 	}
 	return h, nil
+}
+
+// openPorts opens all or none.
+func (h *Hop) openPorts(ctx context.Context) error {
+	var listener net.ListenConfig
+	listener.SetMultipathTCP(false) // such a socket refuses package tcpsock's options
+	if h.config.UsersOn != "" {
+		listener.Control = keepTo(h.config.UsersOn)
+	}
+	h.ports, h.line = nil, indexOf(h.config.UsersOn)
+	for _, addr := range h.config.Ports {
+		if err := h.openPort(ctx, listener, addr, h.config.UDP); err != nil {
+			h.Close()
+			return err
+		}
+	}
+	return nil
+}
+
+// Warning says what keeps the hop from serving users or from dialling, if anything does.
+func (h *Hop) Warning() string {
+	if deaf := h.deaf.Load(); deaf != nil {
+		return *deaf
+	}
+	if h.config.LeaveBy != "" {
+		if err := checkReplies(h.config.LeaveBy); errors.Is(err, errRepliesStray) {
+			return "the hop dials no gate, since " + err.Error()
+		}
+	}
+	return ""
 }
 
 // CheckInvite refuses a person's link, which would tell whoever seizes the hop of the exits and of other relays.
@@ -81,8 +112,9 @@ func CheckInvite(link string) error {
 		return errors.New(`a short address names a server that a hop must not know: give the link that "larchway user invite" prints`)
 	}
 	invite, err := fleet.ParseInvite(link)
-	if err == nil && !invite.Account.IsHop() {
-		return errors.New(`this link is not a hop's, and must not be kept on one: issue one with "larchway user add --pool hop:NAME"`)
+	if err == nil && !invite.IsHop() {
+		return errors.New(`this link is not a hop's, and must not be kept on one: issue one with "larchway user add --pool hop:NAME". ` +
+			`If release 0.5 replaced a hop's link, print it again with "larchway user invite"`)
 	}
 	return err
 }
@@ -126,11 +158,45 @@ func (h *Hop) Serve(ctx context.Context, room front.Listener, network front.Netw
 	defer serving.Wait()
 	flows := newFlows(network, &h.users)
 	serving.Go(func() { flows.expire(ctx) })
-	for _, p := range h.ports {
-		serving.Go(func() { room.Serve(ctx, p.tcp, h.streamHandler(network, p.inner)) })
-		if p.udp != nil {
-			serving.Go(func() { flows.serve(ctx, p) })
+	for ctx.Err() == nil {
+		line, end := context.WithCancel(ctx)
+		for _, p := range h.ports {
+			serving.Go(func() { room.Serve(line, p.tcp, h.streamHandler(network, p.inner)) })
+			if p.udp != nil {
+				serving.Go(func() { flows.serve(line, p) })
+			}
 		}
+		h.awaitNewLine(ctx)
+		end()
+		h.reopen(ctx)
+	}
+}
+
+// awaitNewLine returns when ctx ends, or once UsersOn is another interface than the ports are bound to.
+// The kernel knows that by its index, and a PPP link or a modem comes back with another.
+func (h *Hop) awaitNewLine(ctx context.Context) {
+	if h.config.UsersOn == "" {
+		<-ctx.Done()
+	}
+	for ctxtime.Sleep(ctx, lineCheckEvery) {
+		if index := indexOf(h.config.UsersOn); index != 0 && index != h.line {
+			return
+		}
+	}
+}
+
+// reopen returns when the ports are open again, or ctx has ended.
+func (h *Hop) reopen(ctx context.Context) {
+	for ctxtime.Sleep(ctx, lineCheckEvery) {
+		err := checkInterface(h.config.UsersOn)
+		if err == nil {
+			err = h.openPorts(ctx)
+		}
+		if err == nil {
+			h.deaf.Store(nil)
+			return
+		}
+		h.deaf.Store(new("users cannot reach the hop: " + err.Error()))
 	}
 }
 

@@ -28,8 +28,8 @@ func checkReplies(name string) error {
 		}
 		routes, _ := netlink.RouteGetWithOptions(to, &netlink.RouteGetOptions{SrcAddr: source}) // with no route, nothing is sent
 		if len(routes) > 0 && routes[0].LinkIndex != link.Attrs().Index {
-			return fmt.Errorf("the machine would answer some of the gates' packets by another interface than %s, which gives both addresses away. "+
-				"Put the other line's default route in a table of its own, as docs/operate/hop.md shows", name)
+			return fmt.Errorf("%w than %s, which gives both addresses away. "+
+				"Put the other line's default route in a table of its own, as docs/operate/hop.md shows", errRepliesStray, name)
 		}
 	}
 	return nil

@@ -38,6 +38,10 @@ func fleetWithHop(t *testing.T, flags ...string) *testbed.Bed {
 func serveBothKinds(t *testing.T, bed *testbed.Bed) {
 	testkit.Check(t, bed.Hop.Start())
 	testkit.Check(t, bed.Hop.Ready(t.Context()))
+	useBothKinds(t, bed)
+}
+
+func useBothKinds(t *testing.T, bed *testbed.Bed) {
 	for _, kind := range []string{"tls", "quic"} {
 		client := must(bed.AddHopUser(t.Context(), kind == "quic"))
 		o := outing{t, bed, client, client.User()}
@@ -197,6 +201,27 @@ func TestAHopDoesNotStartWhereItsKernelWouldAnswerGatesByTheOtherLine(t *testing
 	if err == nil || !strings.Contains(err.Error(), "by another interface") {
 		t.Errorf("it ended with: %v", err)
 	}
+}
+
+func TestAHopDialsNoGateWhileALaterRouteWouldGiveItAway(t *testing.T) {
+	bed := fleetWithHop(t, "--leave-by", testbed.SecondDevice)
+	routeBySource(t, bed.Hop.Host, testbed.SecondDevice, must(bed.AddUplink(bed.Hop.Host, "")))
+	testkit.Check(t, bed.Hop.Start())
+	testkit.Check(t, bed.Hop.Ready(t.Context()))
+	testkit.Check(t, bed.Hop.Host.Namespace().IP("rule del lookup 100"))
+	testkit.Eventually(t, "a warning", func() bool {
+		status, _ := bed.Hop.Host.Output(t.Context(), bed.Hop.Binary, "status", "--state", bed.Hop.StateDir)
+		return strings.Contains(string(status), "dials no gate")
+	})
+}
+
+func TestAHopFollowsItsUsersLineToANewInterface(t *testing.T) {
+	bed := fleetWithHop(t, "--users-on", testbed.DomesticDevice)
+	testkit.Check(t, bed.Hop.Start())
+	testkit.Check(t, bed.Hop.Ready(t.Context()))
+	testkit.Check(t, bed.Hop.Host.Namespace().IP("link del %[1]s\nlink add %[1]s type bridge\naddress add %[2]s/16 dev %[1]s\nlink set %[1]s up",
+		testbed.DomesticDevice, bed.Hop.Addr.Addr()))
+	useBothKinds(t, bed)
 }
 
 func TestAHopTakesUsersOnOneUplinkAndLeavesByAnother(t *testing.T) {
