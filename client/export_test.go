@@ -36,3 +36,6 @@ func (c *Conn) RestartOrphan() uint64 {
 	n, _ := c.stream.Headway()
 	return n
 }
+
+// StopLingering takes a closed PacketConn from among those, and reports whether it was there.
+func (pc *PacketConn) StopLingering() bool { return pc.client.lingering.Remove(pc.flow) }

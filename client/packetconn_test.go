@@ -62,3 +62,23 @@ func TestClosedPacketConnsLeaveRoomAtTheExit(t *testing.T) {
 		t.Errorf("%d stay open there, and it may evict one from 512 on", n)
 	}
 }
+
+func TestOneUsersClosedFlowsHurryNoneOfAnothers(t *testing.T) {
+	c, server := start(t, client.Config{}), testkit.Must(net.ListenPacket("udp", "127.0.0.1:0"))
+	defer server.Close()
+	defer c.Close() // while the port is still the test's
+	sendAndClose := func(user uint16) *client.PacketConn {
+		pc := testkit.Must(c.ListenPacket(client.WithUser(t.Context(), user)))
+		testkit.Must(pc.WriteTo(nil, server.LocalAddr()))
+		testkit.Check(t, pc.Close())
+		return pc.(*client.PacketConn)
+	}
+	began, quiet := time.Now(), sendAndClose(1)
+	for range 300 {
+		sendAndClose(2)
+	}
+	const lingers = 2 * time.Second
+	if !quiet.StopLingering() && time.Since(began) < lingers {
+		t.Error("the exit was told to close a flow whose datagram may not have left it")
+	}
+}
