@@ -36,6 +36,7 @@ const (
 	datagramFloor = 16 << 10
 	// maxBurst may wait to be sent even on a slow link: a large key frame of a video.
 	maxBurst = 512 << 10
+	mostLead = 16 << 10
 	// smallDatagram is more than a packet of speech, a game's update or a look-up.
 	// These are never split between packets.
 	smallDatagram = 360
@@ -71,6 +72,9 @@ type datagramSender struct {
 	// share gives datagrams the first call on half of the rate. Beyond that
 	// they wait for streams, so that a download over UDP cannot starve them.
 	share pacing.Pacer
+	// lead is how many more bytes of datagrams than of streams a shared session has lately sent, up to
+	// mostLead. The rate can be far above what the paths carry, and half of it would leave other users nothing.
+	lead int
 
 	flowlet   *path // that datagrams last took on a link with no loss
 	flowletAt Time
@@ -168,7 +172,9 @@ func (s *Session) dropSentDatagrams() {
 
 // datagramsFirst reports whether the next datagram goes ahead of streams.
 func (s *Session) datagramsFirst() bool {
-	return s.datagrams.share.Ready(s.now+50*time.Millisecond) && (!s.reinjections.starving || s.turns.classes[0].Len() == 0)
+	q := &s.datagrams
+	withinShare := q.lead < mostLead && q.share.Ready(s.now+50*time.Millisecond)
+	return withinShare && (!s.reinjections.starving || s.turns.classes[0].Len() == 0)
 }
 
 // flowletPath keeps datagrams to one path until they pause. Paths overtake each
@@ -225,7 +231,13 @@ func (s *Session) spendDatagramShare(size int) {
 	if s.datagramsFirst() {
 		s.datagrams.share.Spend(s.now, size+overhead, share)
 	}
+	if q := &s.datagrams; q.shared() {
+		q.lead = min(q.lead+size, mostLead+MaxPacket)
+	}
 }
+
+// noteStreamBytes lets datagrams send as many more ahead of streams.
+func (q *datagramSender) noteStreamBytes(n int) { q.lead = max(q.lead-n, 0) }
 
 func (g *datagram) frame(start, end int) wire.Datagram {
 	return wire.Datagram{Flow: uint64(g.flow.id), Number: g.number, Size: uint64(len(g.bytes)), Offset: uint64(start), Bytes: g.bytes[start:end]}

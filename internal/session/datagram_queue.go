@@ -65,6 +65,9 @@ func (q *datagramQueue) line(u User) *datagramLine {
 	return q.lines[i]
 }
 
+// shared reports whether any user but user zero has sent.
+func (q *datagramQueue) shared() bool { return len(q.lines) > 0 && q.lines[len(q.lines)-1].user != 0 }
+
 // queues yields both queues of every line.
 func (q *datagramQueue) queues(yield func(*ring.Queue[piece]) bool) {
 	for _, l := range q.lines {

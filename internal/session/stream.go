@@ -332,6 +332,7 @@ func (st *Stream) addData(d *draft) int {
 // addRange is addData for the start of one range. again says that it was sent before.
 func (st *Stream) addRange(d *draft, next span.Span, again bool) int {
 	n := min(int(min(next.End, st.out.Written())-next.Start), d.room()-wire.DataHeaderSize(uint64(st.id), next.Start))
+	st.s.datagrams.noteStreamBytes(n)
 	end := next.Start + uint64(n)
 	last := end == st.out.Written() && next.End > end
 	if last {

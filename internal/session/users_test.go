@@ -156,3 +156,35 @@ func TestOneUsersUnreadDownloadsLeaveAnothersTheLink(t *testing.T) {
 		t.Fail()
 	}
 }
+
+// This is a hop on tls carriers, some of whose users have quic ones.
+func TestDatagramsThatOverfillTheLinkLeaveAnotherUsersStreamsHalf(t *testing.T) {
+	for _, kind := range []session.Traits{session.Unordered, session.Ordered} {
+		w := world(t, "clean,loss=10%,rate-up=400k,rate-down=1500k", 1)
+		p := w.ConnectBy(kind, 4)
+		carried := 0
+		p.Exit.OnEvent = func(e session.Event) {
+			if e.Kind == session.Datagram {
+				carried += len(e.Data)
+			}
+		}
+		flood := func(d time.Duration) {
+			for end := w.Now + d; w.Now < end; w.Run(10 * time.Millisecond) {
+				for _, size := range []int{1200, 100, 100} {
+					_ = p.Client.SendDatagram(w.Now, session.NewFlowID(1, 1), make([]byte, size))
+				}
+				p.Client.Flush()
+			}
+		}
+		flood(10 * time.Second)
+		upload := p.Open()
+		upload.App.Stream.SetUser(2)
+		upload.App.Send(1 << 30)
+		carried = 0
+		flood(20 * time.Second)
+		t.Logf("on %+v the stream moved %d bytes, and the datagrams %d", kind, upload.Origin.Read, carried)
+		if int(upload.Origin.Read) < carried/2 || carried < int(upload.Origin.Read)/4 {
+			t.Fail()
+		}
+	}
+}
