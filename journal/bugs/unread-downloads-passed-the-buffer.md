@@ -18,5 +18,7 @@
 A floor of 4 KiB was not tried, since a busy stream beside the unread ones may have only its floor for each round trip.
 
 **Cost.** With over 640 streams open at `--buffer 20`, streams borrow less, and one that finds the pool empty is half as fast.
+The first change is on every download's path. In four alternating runs of `BenchmarkWays/open/tun` on four shared cores, a download had 1,516 to 1,855 Mbit/s with it and 964 to 1,840 without.
+The slowest 1% of fetches took 14 to 54 ms with it and 12 to 27 ms without. Other tests ran beside them, so those runs neither show nor rule out a small cost.
 
 **Tests.** `TestTheStackHoldsNoneOfAPausedDownload`, `TestThePoolLeavesRoomForTheFloorsOfOpenStreams`, `TestTheFloorsOfAllStreamsThatMayBeOpenStayNearTheLimit`.
