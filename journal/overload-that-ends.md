@@ -85,3 +85,9 @@ The cost is that a seized relay, which can replay many accounts' Hellos, can kee
 
 `larchway lab swarm crash` kills every exit, and `larchway lab swarm overflow --exit-memory 134217728` has one fill the other. `TestACrowdIsServedAgainAfterEveryExitHasCrashed` runs the first at a small size.
 The tests in `internal/pilot/overload_test.go` fill an exit to 1.5 times its memory, take the excess away, and require service within 15 s. The rest are named in each bug's file.
+
+## What stays open
+
+- **Few ports.** Where three exits share an address, an account gets four new flows a second to one server after its first 4,000. We scaled the ports that are kept back by the exit's share of the range.
+  That gave 5,491 of the 5,850 flows that the test asks for, and halved the reserve wherever two exits share a server, so it was not kept.
+- **The lock of a swamped exit.** A trace at 500 sessions and 105 Mbit/s had only 25 ms of waits for mutexes in 3 s, most of it between a session's turn and its input. It needs the full size.
