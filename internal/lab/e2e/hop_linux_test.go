@@ -38,21 +38,21 @@ func fleetWithHop(t *testing.T, flags ...string) *testbed.Bed {
 func serveBothKinds(t *testing.T, bed *testbed.Bed) {
 	testkit.Check(t, bed.Hop.Start())
 	testkit.Check(t, bed.Hop.Ready(t.Context()))
-	useBothKinds(t, bed)
+	serveKind(t, bed, "tls")
+	serveKind(t, bed, "quic")
 }
 
-func useBothKinds(t *testing.T, bed *testbed.Bed) {
-	for _, kind := range []string{"tls", "quic"} {
-		client := must(bed.AddHopUser(t.Context(), kind == "quic"))
-		o := outing{t, bed, client, client.User()}
-		o.works(time.Minute)
-		testkit.Eventually(t, "a "+kind+" carrier", func() bool {
-			_ = o.user.Fetch(t.Context()) // an idle client opens no more
-			return slices.ContainsFunc(strings.Split(string(must(client.EventLines())), "\n"), func(line string) bool {
-				return strings.Contains(line, "carrier_up") && strings.Contains(line, `"`+kind+`"`)
-			})
+// serveKind has a new user get a carrier of one kind through the hop.
+func serveKind(t *testing.T, bed *testbed.Bed, kind string) {
+	client := must(bed.AddHopUser(t.Context(), kind == "quic"))
+	o := outing{t, bed, client, client.User()}
+	o.works(time.Minute)
+	testkit.Eventually(t, "a "+kind+" carrier", func() bool {
+		_ = o.user.Fetch(t.Context()) // an idle client opens no more
+		return slices.ContainsFunc(strings.Split(string(must(client.EventLines())), "\n"), func(line string) bool {
+			return strings.Contains(line, "carrier_up") && strings.Contains(line, `"`+kind+`"`)
 		})
-	}
+	})
 }
 
 // spellings returns the ways in which a program would hold an IPv4 address. Each is too long to occur by chance.
@@ -216,12 +216,20 @@ func TestAHopDialsNoGateWhileALaterRouteWouldGiveItAway(t *testing.T) {
 }
 
 func TestAHopFollowsItsUsersLineToANewInterface(t *testing.T) {
-	bed := fleetWithHop(t, "--users-on", testbed.DomesticDevice)
-	testkit.Check(t, bed.Hop.Start())
-	testkit.Check(t, bed.Hop.Ready(t.Context()))
-	testkit.Check(t, bed.Hop.Host.Namespace().IP("link del %[1]s\nlink add %[1]s type bridge\naddress add %[2]s/16 dev %[1]s\nlink set %[1]s up",
-		testbed.DomesticDevice, bed.Hop.Addr.Addr()))
-	useBothKinds(t, bed)
+	for kind, socketsToAPort := range map[string]int{"tls": 1, "quic": 2} {
+		t.Run(kind, func(t *testing.T) {
+			bed := fleetWithHop(t, "--users-on", testbed.DomesticDevice, fmt.Sprint("--udp=", kind == "quic"))
+			testkit.Check(t, bed.Hop.Start())
+			testkit.Check(t, bed.Hop.Ready(t.Context()))
+			testkit.Check(t, bed.Hop.Host.Namespace().IP("link del %[1]s\nlink add %[1]s type bridge\naddress add %[2]s/16 dev %[1]s\nlink set %[1]s up",
+				testbed.DomesticDevice, bed.Hop.Addr.Addr()))
+			testkit.Eventually(t, "the ports on the new interface", func() bool {
+				sockets := must(bed.Hop.Host.Output(t.Context(), "ss", "-Hltun"))
+				return strings.Count(string(sockets), "%"+testbed.DomesticDevice) == socketsToAPort*len(testbed.HopAddrs)
+			})
+			serveKind(t, bed, kind)
+		})
+	}
 }
 
 func TestAHopTakesUsersOnOneUplinkAndLeavesByAnother(t *testing.T) {
