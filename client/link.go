@@ -227,6 +227,14 @@ func (l *link) SkippingChanged(state carrier.Skipping) {
 	now := l.client.lock()
 	defer l.client.unlock(now)
 	l.client.pilot.HandleSkipping(now, l.id, state)
+	if l.client.pilot.MaySkip(now) {
+		return
+	}
+	for _, other := range l.client.links {
+		if skipper, ok := other.conn.(carrier.Skipper); ok {
+			skipper.StopSkipping()
+		}
+	}
 }
 
 // Blocked implements carrier.SkipHandler.

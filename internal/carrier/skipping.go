@@ -9,7 +9,7 @@ type Skipping uint8
 // The states. A carrier begins with SkipOff, and may go through the others in any order.
 const (
 	SkipOff     Skipping = iota
-	SkipAsked            // the relay has not answered, and one that cannot skip never will
+	SkipAsked            // the relay has not answered: the link loses too little, or the relay cannot skip
 	SkipTesting          // it will test the path at the next loss
 	SkipOn               // expendable messages are no longer resent
 	SkipProven           // the same, and the carrier has outlived a skipped hole
@@ -26,6 +26,8 @@ func (s Skipping) Pending() bool { return s == SkipAsked || s == SkipTesting }
 type Skipper interface {
 	// AllowSkipping may be called once.
 	AllowSkipping(SkipHandler)
+	// StopSkipping takes that back for good. It does not block.
+	StopSkipping()
 }
 
 // A SkipHandler is what a Skipper needs of its user. It is called from any goroutine, with no lock held.

@@ -25,6 +25,7 @@ func (p owner) Changed(now Time, c *pool.Carrier, from pool.State) {
 	defer p.followFreeze()
 	p.history.Changed(now, p.pool, c, from)
 	p.noteCellDial(c, from)
+	p.judgeSkipper(now, c)
 	switch p.dirty = true; {
 	case c.State == pool.Closed:
 		p.remove(now, l, from)

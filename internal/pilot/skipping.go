@@ -6,14 +6,17 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/pilot/pool"
 )
 
 // A tls carrier's relay may skip what the link loses on the way up; see journal/skipping-holes.md. The carrier
 // tests the path for that. The pilot tells the sessions, and remembers the networks on which it has failed.
 
 const (
-	// A network may cut a carrier off for its test. It is suspected of that once so many
-	// have failed after their relays began one, within suspectFor, while none has outlived a skipped hole.
+	// A network may cut a carrier off for its test, or for the holes that follow. A carrier is suspected
+	// of having been cut if it fails within cutWithin of a step in its skipping. One that lasts longer can be replaced.
+	cutWithin = time.Minute
+	// So many suspects within suspectFor stop the asking, unless one outage explains them all.
 	suspectAfter, suspectFor = 3, 10 * time.Minute
 	// A network that has refused the test is not asked again for so long.
 	refusedFor = 24 * time.Hour
@@ -24,26 +27,40 @@ type skipper struct {
 	state   carrier.Skipping
 	network netip.Prefix
 	proven  bool // ever
-	failed  bool
-	seenAt  Time
+	suspect bool
+
+	askedAt, steppedAt, failedAt, seenAt Time
 }
 
-// MaySkip reports whether a new carrier may ask its relay to skip.
+// MaySkip reports whether carriers may ask its relay to skip.
 func (p *Pilot) MaySkip(now Time) bool {
-	network, suspects := p.history.Record.Range(), 0
 	if p.history.Record.RefusesSkipping(now) {
 		return false
 	}
+	network, suspects, proven := p.history.Record.Range(), 0, false
+	firstFailed, lastAsked := now, Time(0)
 	for _, s := range p.skippers {
-		switch {
-		case s.network != network:
-		case s.proven:
-			return true
-		case s.failed:
+		if s.network != network {
+			continue
+		}
+		proven = proven || s.proven
+		if s.suspect {
 			suspects++
+			firstFailed, lastAsked = min(firstFailed, s.failedAt), max(lastAsked, s.askedAt)
 		}
 	}
-	return suspects < suspectAfter
+	oneOutage := proven && lastAsked <= firstFailed
+	return suspects < suspectAfter || oneOutage
+}
+
+// judgeSkipper follows a change in a carrier's state. One that revives, or that we close while it works, is no suspect.
+func (p *Pilot) judgeSkipper(now Time, c *pool.Carrier) {
+	s := p.skippers[c.ID]
+	if s == nil || c.State == pool.Closed {
+		return
+	}
+	visible := s.state == carrier.SkipTesting || s.state.Loses()
+	s.suspect, s.failedAt = c.State == pool.Failed && visible && now < s.steppedAt+cutWithin, now
 }
 
 // HandleSkipping takes a change in how a carrier's relay treats what the link loses.
@@ -56,10 +73,10 @@ func (p *Pilot) HandleSkipping(now Time, id CarrierID, state carrier.Skipping) {
 	}
 	s := p.skippers[id]
 	if s == nil {
-		s = &skipper{network: p.history.Record.Range()}
+		s = &skipper{network: p.history.Record.Range(), askedAt: now}
 		p.skippers[id] = s
 	}
-	s.state, s.proven = state, s.proven || state == carrier.SkipProven
+	s.state, s.steppedAt, s.proven = state, now, s.proven || state == carrier.SkipProven
 	if state == carrier.SkipRefused && !p.skipsElsewhere(s) {
 		p.history.Record.NoteSkippingRefused(now + refusedFor)
 		p.outputs.Push(Output{Kind: SaveMemory})
@@ -70,8 +87,8 @@ func (p *Pilot) HandleSkipping(now Time, id CarrierID, state carrier.Skipping) {
 
 // skipsElsewhere reports that s's network allows skipping on the way to another relay.
 func (p *Pilot) skipsElsewhere(s *skipper) bool {
-	for _, o := range p.skippers {
-		if o.network == s.network && o.state == carrier.SkipProven && !o.failed {
+	for _, l := range p.links {
+		if o := p.skippers[l.ID]; o != nil && o.network == s.network && o.state == carrier.SkipProven && l.Alive() {
 			return true
 		}
 	}
@@ -80,10 +97,6 @@ func (p *Pilot) skipsElsewhere(s *skipper) bool {
 
 // planSkipping tells each path, new ones too, whether its carrier loses packets, and whether the network rules that out.
 func (p *Pilot) planSkipping(now Time) {
-	for id, s := range p.skippers {
-		l := p.link(id)
-		s.failed = (l == nil || !l.Alive()) && s.state != carrier.SkipOff && s.state != carrier.SkipAsked
-	}
 	refused := p.history.Record.RefusesSkipping(now)
 	for _, l := range p.links {
 		s := p.skippers[l.ID]

@@ -53,3 +53,25 @@ func TestASessionSparesItsKernelsWindowOnANetworkThatRefusesSkipping(t *testing.
 		t.Error("it did not after one")
 	}
 }
+
+// cutSkippers has every carrier outlive a skipped hole, and resets them all after a while.
+func (w *world) cutSkippers(after time.Duration) {
+	for _, l := range w.Pilot.Links() {
+		w.Pilot.HandleSkipping(w.Clock(), l.ID(), carrier.SkipProven)
+	}
+	w.Run(after)
+	w.fault("reset")
+	w.mustFetch(100, 2*time.Minute)
+}
+
+func TestCarriersThatKeepFailingSoonAfterTheirFirstHolesEndTheAsking(t *testing.T) {
+	for after, may := range map[time.Duration]bool{2 * second: false, 70 * second: true} {
+		w := newWorld(t, "tcp-only,loss=0", 1).settle()
+		if w.cutSkippers(after); !w.Pilot.MaySkip(w.Clock()) {
+			t.Error("one outage ended the asking")
+		}
+		if w.cutSkippers(after); w.Pilot.MaySkip(w.Clock()) != may {
+			t.Errorf("when carriers fail after %v, they may ask: %t", after, !may)
+		}
+	}
+}

@@ -27,11 +27,12 @@ const (
 
 // A skipAsker is the client's end.
 type skipAsker struct {
-	user  atomic.Pointer[carrier.SkipHandler] // nil while it may not ask
-	state atomic.Uint32                       // a carrier.Skipping; only the reader takes it out of SkipAsked
+	user   atomic.Pointer[carrier.SkipHandler] // nil while it may not ask
+	state  atomic.Uint32                       // a carrier.Skipping; only the reader takes it out of SkipAsked
+	barred atomic.Bool                         // it must ask no more
 
 	// These are the writer's.
-	askedAtOnce, offered bool
+	askedAtOnce, offered, tookBack bool
 
 	kept   []keptMessage // the stream's lock guards it
 	proven bool          // its siblings count it as such; the reader's
@@ -51,6 +52,9 @@ func (c *conn) AllowSkipping(h carrier.SkipHandler) {
 		c.user.Store(&h)
 	}
 }
+
+// StopSkipping implements carrier.Skipper. The relay is told after the next write, before which it has no hole to skip.
+func (c *conn) StopSkipping() { c.barred.Store(true) }
 
 func (a *skipAsker) changed(state carrier.Skipping) { (*a.user.Load()).SkippingChanged(state) }
 
@@ -72,7 +76,11 @@ func (s *stream) offerUndoing(next *bundle) {
 // askToSkip follows a write. On a system that gives no readings it asks anyway, which changes nothing until a loss.
 func (s *stream) askToSkip() {
 	state := s.skipping()
-	if s.user.Load() == nil || !s.socket.inKernel() || state != carrier.SkipOff && (!state.Pending() || s.askedAtOnce) {
+	if s.barred.Load() || !s.socket.inKernel() {
+		s.takeBack(state)
+		return
+	}
+	if s.user.Load() == nil || state != carrier.SkipOff && (!state.Pending() || s.askedAtOnce) {
 		return
 	}
 	g := &s.governor
@@ -92,12 +100,24 @@ func (s *stream) askToSkip() {
 	_ = s.tell(request) // the next write fails too
 }
 
+// takeBack ends a request that the relay may still hold.
+func (s *stream) takeBack(state carrier.Skipping) {
+	if !s.tookBack && state != carrier.SkipOff && state != carrier.SkipRefused {
+		s.tookBack = true
+		_ = s.tell(stopSkipping) // the next write fails too
+	}
+}
+
 // toldOfSkipping takes the relay's word of how it treats holes.
 func (s *stream) toldOfSkipping(payload []byte) {
 	if s.user.Load() == nil || len(payload) == 0 {
 		return
 	}
-	switch usertcp.Skipping(payload[0]) {
+	told := usertcp.Skipping(payload[0])
+	if told == usertcp.SkipRefused && !s.socket.inKernel() {
+		told = usertcp.SkipOff // our own TCP answers no test, which says nothing of the path
+	}
+	switch told {
 	case usertcp.SkipOff:
 		s.setSkipping(carrier.SkipOff)
 	case usertcp.SkipTesting:
@@ -171,7 +191,7 @@ func (s *stream) keep(messages []byte, start, end int64) {
 	}
 	var room [8]carrier.Message
 	msgs, _ := parseBundle(room[:0], messages, func(m carrier.Message) (carrier.Message, bool) { // they are our own
-		return m, m.Exit == orderSmall || m.Exit == orderFull
+		return m, m.Exit == orderSmall || m.Exit == orderFull || m.Exit == outOfOrder || m.Exit == stopSkipping
 	})
 	for _, m := range msgs {
 		if !s.expendable(m) {

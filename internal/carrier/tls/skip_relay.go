@@ -22,9 +22,11 @@ const (
 // A holeSkipper is the relay's end.
 type holeSkipper struct {
 	maySkip bool
-	// asked is the client's latest request, until the connection has been given it. Everything here
-	// is the reader's, but for the news, which the stream's lock guards.
+	// asked is the client's latest request to skip, until it has been answered. That waits for the link to be lossy.
+	// Everything here is the reader's, but for the news, which the stream's lock guards.
 	asked    uint16
+	stopped  bool        // the client has taken its request back
+	believed bool        // the client has been believed once that its other carriers lose much
 	skips    atomic.Bool // it has been asked at some time
 	told     usertcp.Skipping
 	news     []usertcp.Hole
@@ -33,10 +35,34 @@ type holeSkipper struct {
 
 // askedToSkip takes a client's request.
 func (s *stream) askedToSkip(request uint16) {
-	if s.maySkip && (request != mayUndo || s.asked == 0) {
-		s.asked = request
-		s.skips.Store(true)
+	if !s.maySkip {
+		return
 	}
+	s.skips.Store(true)
+	switch request {
+	case stopSkipping:
+		s.stopped = true
+	case skipAfterTest, skipAtOnce:
+		s.asked = request
+	}
+}
+
+// steerSkipping has own skip only while its client wants that and gains by it. It reports whether a request is to be answered.
+func (s *stream) steerSkipping(own *usertcp.Conn) bool {
+	own.UndoCuts()
+	if s.asked == skipAtOnce && !s.believed {
+		s.believed = true
+		own.AssumeLossy()
+	}
+	// A client that has left its kernel slows down for no loss.
+	if s.stopped || s.peerOutOfOrder.Load() || !own.Lossy() {
+		own.StopSkipping()
+		return false
+	}
+	if s.asked != 0 {
+		own.Skip(s.asked == skipAtOnce)
+	}
+	return s.asked != 0
 }
 
 // watchSkips follows each arrival of bytes. It reports whether holes may stay open for good.
@@ -45,17 +71,9 @@ func (s *stream) watchSkips() bool {
 	if own == nil || !s.skips.Load() {
 		return false
 	}
-	if s.asked != 0 {
-		own.UndoCuts()
-	}
-	switch s.asked {
-	case mayUndo:
-		s.asked = 0
-	case skipAtOnce, skipAfterTest:
-		own.Skip(s.asked == skipAtOnce)
-	}
+	answer := s.steerSkipping(own)
 	state, holes := own.Skipped()
-	if state == s.told && len(holes) == 0 && s.asked == 0 {
+	if state == s.told && len(holes) == 0 && !answer {
 		return true
 	}
 	now := time.Now()
@@ -70,7 +88,7 @@ func (s *stream) watchSkips() bool {
 		}
 		s.news[len(s.news)-1].End = max(s.news[len(s.news)-1].End, hole.End)
 	}
-	if state == s.told && s.asked == 0 || s.pushLocked(carrier.Message{Type: carrier.Control, Exit: skipState, Payload: []byte{byte(state)}}, now) {
+	if state == s.told && !answer || s.pushLocked(carrier.Message{Type: carrier.Control, Exit: skipState, Payload: []byte{byte(state)}}, now) {
 		s.told, s.asked = state, 0
 	}
 	return true

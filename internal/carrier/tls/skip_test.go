@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"syscall"
 	"testing"
 
 	"larchway.example/larchway/internal/carrier"
@@ -98,5 +99,31 @@ func TestRecordsBesideLastingHolesOpenInBoundedMemory(t *testing.T) {
 	}
 	if !slices.Equal(opened, whole) {
 		t.Errorf("%d records were opened, of %d that were whole", len(opened), len(whole))
+	}
+}
+
+// A toldFraming keeps what is written.
+type toldFraming struct {
+	framing
+	told []uint16
+}
+
+func (f *toldFraming) write(messages []byte, _ int) error {
+	m, _ := carrier.ParseMessage(messages[lengthSize:])
+	f.told = append(f.told, m.Exit)
+	return nil
+}
+
+func TestAClientThatIsBarredTakesItsRequestBackOnce(t *testing.T) {
+	var f toldFraming
+	s := stream{pools: clientPools, socket: &socket{Conn: addressed{}, raw: struct{ syscall.RawConn }{}}, framing: &f}
+	s.siblings = new(carrier.Siblings)
+	s.user.Store(new(carrier.SkipHandler(new(skipUser))))
+	s.askToSkip()
+	s.barred.Store(true)
+	s.askToSkip()
+	s.toldOfSkipping([]byte{byte(usertcp.SkipOff)})
+	if s.askToSkip(); !slices.Equal(f.told, []uint16{skipAfterTest, stopSkipping}) {
+		t.Errorf("it told the relay %v", f.told)
 	}
 }

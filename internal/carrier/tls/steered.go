@@ -16,6 +16,7 @@ type reporter struct {
 	// These are the writer's.
 	steered        bool // the latest of an exit's packets was
 	toldOutOfOrder bool
+	reportsTwice   bool
 }
 
 // labelOf describes a message of so many bytes. Its owner is the exit, and the first byte of the join's packets.
@@ -60,7 +61,14 @@ func (s *stream) reviewKernel(lossy bool) {
 	if lossy || s.report != nil {
 		s.leaveKernel()
 	}
-	if lossy && !s.toldOutOfOrder && s.socket.own.Load() != nil {
+	own := s.socket.own.Load()
+	// A phone's kernel would answer reports of duplicates by waiting longer for each lost segment.
+	peerIsKernel := s.report != nil && !s.peerOutOfOrder.Load()
+	if own != nil && !peerIsKernel && !s.reportsTwice {
+		s.reportsTwice = true
+		own.ReportDuplicates()
+	}
+	if lossy && !s.toldOutOfOrder && own != nil {
 		s.toldOutOfOrder = true
 		_ = s.tell(outOfOrder) // the next write fails too
 	}

@@ -54,6 +54,7 @@ const (
 	mayUndo // a client that would ask for that says so at once
 	skipState
 	skippedHoles
+	stopSkipping // a client takes its request back, for good
 )
 
 var errMalformed = errors.New("malformed bundle on a tls carrier")
@@ -264,7 +265,7 @@ func (s *stream) obey(m carrier.Message) (joined carrier.Message, ok bool) {
 	case m.Exit == skippedHoles:
 		s.toldOfHoles(m.Payload)
 	case s.pools == clientPools:
-	case m.Exit == skipAfterTest, m.Exit == skipAtOnce, m.Exit == mayUndo:
+	case m.Exit == skipAfterTest, m.Exit == skipAtOnce, m.Exit == mayUndo, m.Exit == stopSkipping:
 		s.askedToSkip(m.Exit)
 	case m.Exit == usualProbe:
 		s.mostEarly.Store(earlyProbes)

@@ -2,6 +2,7 @@ package usertcp
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -102,6 +103,53 @@ func TestLossAloneIsNotTakenForThatBox(t *testing.T) {
 		}
 		if found > 15 {
 			t.Errorf("seed %d: a box was assumed at %d moments of 3,000", seed, found)
+		}
+	}
+}
+
+// busyRoute sends in bulk both ways through 1% loss, between readers that pause now and then. It returns how many times each byte was sent.
+func busyRoute(seed uint64, rtt time.Duration) float64 {
+	const step, length, inFlight = 100 * time.Microsecond, 3 * time.Second, 100
+	type packet struct {
+		segment
+		at time.Duration
+	}
+	random, ends := rand.New(rand.NewPCG(seed, 0)), Pair(rtt)
+	ends[0].m.reportsTwice, ends[1].m.reportsTwice = true, true
+	var flying [2][]packet
+	var pausedTo [2]time.Duration
+	sent := 0
+	for now := step; now < length; now += step {
+		for i, e := range ends {
+			flush := func() {
+				for s := e.Poll(now); s != nil; s = e.Poll(now) {
+					sent += s.Size()
+					if random.IntN(100) > 0 {
+						flying[1-i] = append(flying[1-i], packet{s.s, now + rtt/2})
+					}
+				}
+			}
+			if now >= pausedTo[i] && random.IntN(100) == 0 {
+				pausedTo[i] = now + time.Duration(random.Int64N(int64(20*time.Millisecond)))
+			}
+			for n := 0; n < 8 && now >= pausedTo[i] && len(flying[i]) > 0 && flying[i][0].at <= now; n++ {
+				e.m.handle(now, &flying[i][0].segment, func(int64, []byte) {})
+				flying[i] = flying[i][1:]
+				flush()
+			}
+			if e.Set(Settings{Rate: 50e6, OutOfOrder: true}); len(e.m.buffer) < inFlight*e.m.MSS {
+				e.m.buffer = append(e.m.buffer, make([]byte, e.m.MSS)...)
+			}
+			flush()
+		}
+	}
+	return float64(sent) / float64(ends[0].m.next+ends[1].m.next)
+}
+
+func TestNeedlessResendsAreNotTakenForThatBox(t *testing.T) {
+	for seed, rtt := range []time.Duration{4 * time.Millisecond, 100 * time.Microsecond, 4 * time.Millisecond, 12 * time.Millisecond} {
+		if cost := busyRoute(uint64(seed), rtt); cost > 1.1 {
+			t.Errorf("with a round trip of %v, each byte was sent %.2f times", rtt, cost)
 		}
 	}
 }

@@ -31,6 +31,9 @@ type receiver struct {
 	latest   [3]int64 // an offset in each of the runs that changed last
 	finAt    int64    // or -1
 
+	reportsTwice bool
+	twice        run // came again, and is yet to be reported so
+
 	scale        uint8
 	window, most int   // it opens gradually, as the kernel's does
 	edge         int64 // of the window; it never moves back
@@ -77,6 +80,9 @@ func (r *receiver) arrived(now time.Duration, offset int64, s *segment, deliver 
 		r.add(fresh, func(x run) { deliver(x.start, s.data[x.start-offset:x.end-offset]) })
 	case len(s.data) > 0 || s.fin:
 		r.ackAt = now
+		if r.reportsTwice && end <= r.expected {
+			r.twice = run{offset, end}
+		}
 	case offset < r.expected && offset >= r.lastAck-1:
 		r.challenge(now) // a keep-alive
 	}
@@ -118,6 +124,14 @@ func (r *receiver) add(x run, isNew func(run)) {
 	r.latest = latest
 }
 
+// ReportDuplicates has the connection say which bytes came twice, as kernels do (RFC 2883). A peer that runs this
+// package needs that, or it takes the answers to its needless resends for signs of a box; see unsacked.go.
+func (c *Conn) ReportDuplicates() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.m.reportsTwice = true
+}
+
 // ended returns io.EOF once every byte up to the peer's FIN has arrived.
 func (r *receiver) ended() error {
 	if r.finAt >= 0 && r.expected > r.finAt {
@@ -143,6 +157,10 @@ func (r *receiver) addAck(s *segment, room int) {
 		if len(s.sacks) < min(fits, len(r.latest)) && !slices.Contains(s.sacks, block) {
 			s.sacks = append(s.sacks, block)
 		}
+	}
+	if r.twice.start < r.twice.end {
+		add(r.twice)
+		r.twice = run{}
 	}
 	for _, offset := range r.latest {
 		if offset > r.expected {

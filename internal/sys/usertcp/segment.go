@@ -8,11 +8,12 @@ import (
 
 const ethernetMTU = 1500
 
-// A segment is any TCP segment but a SYN.
+// A segment is any TCP segment. A SYN is only ever received.
 type segment struct {
 	seq, ack         uint32
 	window           uint16
 	fin, reset, push bool
+	syn              bool
 	timestamp, echo  uint32
 	sacks            []header.SACKBlock
 	data             []byte
@@ -73,8 +74,8 @@ func (st *state) parse(packet []byte) (s segment, ok bool) {
 	flags, options := h.Flags(), h.ParsedOptions()
 	s = segment{
 		seq: h.SequenceNumber(), ack: h.AckNumber(), window: h.WindowSize(), data: h.Payload(),
-		fin: flags.Contains(header.TCPFlagFin), reset: flags.Contains(header.TCPFlagRst),
+		fin: flags.Contains(header.TCPFlagFin), reset: flags.Contains(header.TCPFlagRst), syn: flags.Contains(header.TCPFlagSyn),
 		timestamp: options.TSVal, echo: options.TSEcr, sacks: options.SACKBlocks,
 	}
-	return s, s.reset || flags&(header.TCPFlagAck|header.TCPFlagSyn) == header.TCPFlagAck
+	return s, s.reset || s.syn || flags.Contains(header.TCPFlagAck)
 }

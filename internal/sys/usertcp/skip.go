@@ -1,6 +1,7 @@
 package usertcp
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -33,6 +34,9 @@ const (
 	stuckResends = 3
 	// Each time that happens again within skipFor, twice as many tests must pass, up to this.
 	mostAnswers = 8
+	// The path is refused, whatever its tests say, once the peer has been stuck so many times in a row before it took any
+	// skipped hole, or has been stuck so many times lately. Each of those times is forgiven after stuckFor, one after the other.
+	refusingVain, refusingStuck, stuckFor = 2, 4, 20 * time.Second
 	// So many skipped holes are remembered, to take them if they were only late, and to go back to.
 	maxSkipped = 512
 	// Skipping ends after this long with no hole.
@@ -49,6 +53,9 @@ type skipper struct {
 	holeAt  time.Duration
 	// wentBackAt is when the peer was last found stuck.
 	wentBackAt time.Duration
+	// firstSkipAt is when the first hole was skipped since skipping last began, or zero.
+	firstSkipAt time.Duration
+	outcomes
 
 	// The test acknowledges up to testTo, and is void once all below that has come. It is zero with no test.
 	testTo    int64
@@ -60,6 +67,7 @@ type skipper struct {
 	testBytes        []uint32
 	copies           int  // that are still to be sent now
 	mayMiss          bool // the test began with the segment that showed its hole, and has had no answer
+	repeats          int  // of segments beyond the test
 	misses           int
 	answers, needed  int
 	resentAt         int64 // the offset of the segment that has last come again
@@ -67,9 +75,21 @@ type skipper struct {
 	lastAcknowledged [8]byte // the bytes before acked
 }
 
+// outcomes are what has come of skipping. They outlast it, and no test clears them.
+type outcomes struct {
+	vain    int           // times in a row that the peer was stuck from the first hole on
+	stuckTo time.Duration // each time that it was stuck adds stuckFor
+}
+
 // skipHoles follows the arrival of a segment.
-func (m *machine) skipHoles(now time.Duration, s *segment) {
+func (m *machine) skipHoles(now time.Duration, offset int64, s *segment) {
 	k := &m.skip
+	if len(s.data) > 0 && !m.losses.note(now, run{offset, offset + int64(len(s.data))}, m.MSS) && offset >= k.testTo {
+		k.repeats++
+	}
+	if k.vain > 0 && m.tookSkip() {
+		k.vain = 0
+	}
 	if len(m.runs) > 0 {
 		k.holeAt = now
 	}
@@ -79,7 +99,8 @@ func (m *machine) skipHoles(now time.Duration, s *segment) {
 	switch {
 	case k.state != SkipOn && k.state != SkipTesting:
 	case now-k.holeAt > skipFor:
-		*k = skipper{untold: k.untold, lastAcknowledged: k.lastAcknowledged}
+		k.end()
+		k.skipped = nil
 	case k.state == SkipOn && len(m.runs) > 0:
 		for _, x := range m.runs {
 			k.skipped = append(k.skipped, run{m.expected, x.start})
@@ -87,9 +108,34 @@ func (m *machine) skipHoles(now time.Duration, s *segment) {
 			m.expected = x.end
 		}
 		k.skipped = k.skipped[max(len(k.skipped)-maxSkipped, 0):]
+		k.firstSkipAt = cmp.Or(k.firstSkipAt, now)
 		m.runs, m.ackAt = nil, now
 		m.takeFin(now)
 	}
+}
+
+// end keeps the skipped holes, since the peer may yet be found stuck at one.
+func (k *skipper) end() {
+	*k = skipper{skipped: k.skipped, untold: k.untold, outcomes: k.outcomes, lastAcknowledged: k.lastAcknowledged}
+}
+
+// tookSkip reports that the peer has heard from us since the first hole was skipped. With no timestamps it is believed.
+func (m *machine) tookSkip() bool {
+	return m.skip.firstSkipAt > 0 && m.echoedAt > m.skip.firstSkipAt+2*stampTick
+}
+
+// isTest reports that s is the peer's test of the path. Like a kernel, we must drop all that it says.
+func (m *machine) isTest(offset int64, s *segment) bool {
+	return len(s.data) == 1 && !s.fin && offset+1 < m.expected
+}
+
+// tookTest reports that the peer goes on sending, though it has left a tested hole open for long.
+func (m *machine) tookTest(now time.Duration) bool {
+	k := &m.skip
+	if k.testTo == 0 || now-k.testSince <= takenAfter {
+		return false
+	}
+	return k.repeats >= burst || m.runs[len(m.runs)-1].end > k.testTo+burst*int64(m.MSS)
 }
 
 // judgeTest looks for the answer to a test, which is a report that its byte came twice (RFC 2883).
@@ -111,13 +157,13 @@ func (m *machine) judgeTest(now time.Duration, s *segment) {
 		k.mayMiss, k.misses = false, 0
 	}
 	switch {
-	case answered && k.answers >= k.needed, k.testTo > 0 && now-k.testSince > takenAfter && m.runs[len(m.runs)-1].end > k.testTo+burst*int64(m.MSS):
+	case answered && k.answers >= k.needed, m.tookTest(now):
 		k.state, k.testTo, k.misses, k.answers = SkipOn, 0, 0, 0
 	case k.misses >= refusingMisses:
 		k.state = SkipRefused
 	case k.testTo == 0 && len(m.runs) > 0 && (k.needed > 0 || m.showsHole(s)):
 		k.testTo, k.testSince, k.testAt = m.runs[len(m.runs)-1].end, now, now
-		k.tests, k.testBytes = k.tests+1, nil
+		k.tests, k.testBytes, k.repeats = k.tests+1, nil, 0
 		k.mayMiss = m.showsHole(s)
 	}
 }
@@ -187,20 +233,19 @@ func (m *machine) takeSkipped(now time.Duration, offset int64, data []byte, deli
 	k.resends++
 	// With no hole beyond this segment, any box would pass our acknowledgement, which was merely lost.
 	holeBeyond := len(k.skipped) > 0 && k.skipped[len(k.skipped)-1].start >= end
-	if k.resends >= stuckResends && k.state == SkipOn && holeBeyond {
+	if k.resends >= stuckResends && holeBeyond {
 		m.goBack(now, end)
 	}
 }
 
-// goBack reopens the holes from offset on, where the peer still is, and tests the path again.
+// goBack reopens the holes from offset on, where the peer still is.
 func (m *machine) goBack(now time.Duration, offset int64) {
 	k := &m.skip
 	holes := slices.DeleteFunc(k.skipped, func(x run) bool { return x.start < offset })
-	if now > k.wentBackAt+skipFor {
-		k.needed = 0
+	k.skipped = nil
+	if k.state == SkipOn {
+		m.judgeStuck(now)
 	}
-	k.state, k.skipped, k.holeAt, k.wentBackAt = SkipTesting, nil, now, now
-	k.needed = min(2*max(k.needed, 1), mostAnswers)
 	for i := len(holes) - 1; i >= 0; i-- {
 		if holes[i].end < m.expected {
 			m.runs = slices.Insert(m.runs, 0, run{holes[i].end, m.expected})
@@ -208,6 +253,22 @@ func (m *machine) goBack(now time.Duration, offset int64) {
 		m.expected = holes[i].start
 	}
 	m.latest, m.lastAck, m.ackAt = [len(m.latest)]int64{}, min(m.lastAck, m.expected), now
+}
+
+// judgeStuck has the path tested again, or refuses it if skipping keeps failing where tests pass.
+func (m *machine) judgeStuck(now time.Duration) {
+	k := &m.skip
+	if now > k.wentBackAt+skipFor {
+		k.needed = 0
+	}
+	if !m.tookSkip() {
+		k.vain++
+	}
+	k.state, k.holeAt, k.wentBackAt, k.firstSkipAt = SkipTesting, now, now, 0
+	k.needed, k.stuckTo = min(2*max(k.needed, 1), mostAnswers), max(k.stuckTo, now)+stuckFor
+	if k.vain >= refusingVain || k.stuckTo-now > (refusingStuck-1)*stuckFor {
+		k.state, k.misses = SkipRefused, refusingMisses
+	}
 }
 
 // Skip has the connection skip holes: at once if the path is known to allow it, and otherwise after a test.
@@ -227,6 +288,20 @@ func (m *machine) startSkipping(now time.Duration, known bool) {
 	k.state, k.holeAt = SkipTesting, now
 	if known {
 		k.state, k.testTo = SkipOn, 0
+	}
+}
+
+// StopSkipping undoes [Conn.Skip]. While a test is open it does nothing, and must be called again:
+// if the peer has taken that test for an acknowledgement, it will never fill the hole.
+func (c *Conn) StopSkipping() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.m.skip.stop()
+}
+
+func (k *skipper) stop() {
+	if k.state == SkipOn || k.state == SkipTesting && k.testTo == 0 {
+		k.end()
 	}
 }
 

@@ -2,6 +2,7 @@ package usertcp
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 type skipWire struct {
 	*wire
 	strict bool // acknowledgements of what has not passed are dropped
+	lax    bool // but not those of a test
 	passed receiver
 	dsack  *header.SACKBlock // that the first end's next segment reports
 	sent   []byte
@@ -24,13 +26,19 @@ func newSkipWire(t *testing.T, seed uint64, loss float64) *skipWire {
 	client, relay := w.ends[0], w.ends[1]
 	w.box = func(to int, s segment) []segment {
 		if to == 1 {
+			offset := unwrap(s.seq, relay.RecvNext, relay.expected)
+			laterResend := client.acked < offset && offset < relay.losses.highest
+			if w.lax && laterResend && relay.skip.state == SkipOn {
+				return nil // a kernel that hears nothing resends only its first segment
+			}
 			w.pass(t, &s)
 			return []segment{s}
 		}
-		if w.strict && unwrap(s.ack, relay.RecvNext, relay.expected) > w.passed.expected {
+		isTest := len(s.data) == 1 && unwrap(s.seq, client.RecvNext, client.expected)+1 < client.expected
+		if w.strict && (!w.lax || !isTest) && unwrap(s.ack, relay.RecvNext, relay.expected) > w.passed.expected {
 			return nil
 		}
-		if len(s.data) == 1 && unwrap(s.seq, client.RecvNext, client.expected)+1 < client.expected {
+		if isTest {
 			w.dsack, client.ackAt = &header.SACKBlock{Start: seqnum.Value(s.seq), End: seqnum.Value(s.seq + 1)}, w.now
 			w.answerTest()
 			return nil
@@ -137,7 +145,12 @@ func TestSkippingOutlivesAnOutageOfTheWayBackAndEndsWithTheLoss(t *testing.T) {
 	relay, passes := w.ends[1], w.box
 	relay.startSkipping(w.now, true)
 	w.upload(2 * time.Second)
-	w.box = func(to int, s segment) []segment { return passes(to, s)[:to] }
+	w.box = func(to int, s segment) []segment {
+		if to == 0 {
+			return nil
+		}
+		return passes(to, s)
+	}
 	w.upload(5 * time.Second)
 	w.box = passes
 	if w.upload(5 * time.Second); relay.skip.state != SkipOn {
@@ -212,6 +225,118 @@ func TestAResendShowsAStuckPeerOnlyIfAHoleLiesBeyondIt(t *testing.T) {
 		}
 		if e.skip.state != want || (e.expected == 100) != (want == SkipTesting) {
 			t.Errorf("after resends at %d the state is %d, and %d bytes are acknowledged", resent, e.skip.state, e.expected)
+		}
+	}
+}
+
+func TestACheckThatPassesOnlyTheTestRefusesThePath(t *testing.T) {
+	for seed := range uint64(8) {
+		w := newSkipWire(t, seed, []float64{0.03, 0.3}[seed%2])
+		w.strict, w.lax = true, true
+		w.ends[1].startSkipping(w.now, false)
+		w.upload(15 * time.Second)
+		if w.check(t); w.ends[1].skip.state != SkipRefused {
+			t.Errorf("seed %d: the state is %d", seed, w.ends[1].skip.state)
+		}
+	}
+}
+
+func TestACheckThatComesAndGoesRefusesThePath(t *testing.T) {
+	w := newSkipWire(t, 1, 0.05)
+	relay := w.ends[1]
+	w.lax = true
+	relay.startSkipping(w.now, false)
+	for range 2 * refusingStuck {
+		w.strict = false
+		w.upload(3 * time.Second)
+		w.strict = true
+		for i := 0; i < 500 && relay.skip.state == SkipOn; i++ {
+			w.upload(10 * time.Millisecond)
+		}
+	}
+	w.strict = false
+	if w.check(t); relay.skip.state != SkipRefused {
+		t.Errorf("the state is %d", relay.skip.state)
+	}
+}
+
+func TestHeavyLossAloneRefusesNoPath(t *testing.T) {
+	for seed := range uint64(4) {
+		w := newSkipWire(t, seed, 0.3)
+		w.ends[1].startSkipping(w.now, false)
+		for range 120 {
+			w.upload(30 * time.Millisecond)
+			w.run(time.Second)
+		}
+		if w.ends[1].skip.state == SkipRefused {
+			t.Errorf("seed %d: the path was refused", seed)
+		}
+	}
+}
+
+func TestSkippingStopsWithoutStrandingThePeer(t *testing.T) {
+	w := newSkipWire(t, 1, 0.1)
+	relay := w.ends[1]
+	w.strict = true
+	relay.startSkipping(w.now, true)
+	for len(relay.skip.skipped) < 2 {
+		w.upload(10 * time.Millisecond)
+	}
+	relay.skip.stop()
+	w.upload(3 * time.Second)
+	if missing := w.check(t); missing > 0 || relay.skip.state != SkipOff {
+		t.Errorf("the state is %d, and %d bytes were skipped", relay.skip.state, missing)
+	}
+}
+
+func TestAPeerThatRunsThisTCPFillsATestedHole(t *testing.T) {
+	for _, takesTest := range []bool{false, true} { // as release 0.5 does
+		w := newWire(1, 0)
+		client, relay := w.ends[0], w.ends[1]
+		w.write(1, 100)
+		w.run(time.Second)
+		relay.startSkipping(w.now, false)
+		w.box = func(to int, s segment) []segment {
+			if to == 1 && s.seq == relay.RecvNext && len(s.data) > 0 && w.now < 1400*time.Millisecond {
+				return nil
+			}
+			if takesTest && len(s.data) == 1 {
+				s.data = nil
+			}
+			return []segment{s}
+		}
+		for range 40 {
+			w.write(0, 200)
+			w.run(10 * time.Millisecond)
+		}
+		w.run(20 * time.Second)
+		if client.acked != 8000 || relay.expected != 8000 || (relay.count < 8000) != takesTest {
+			t.Errorf("taking the test: %t: %d bytes came, %d are acknowledged and %d known to be", takesTest, relay.count, relay.expected, client.acked)
+		}
+	}
+}
+
+func TestOnlyALinkThatLosesMuchIsLossy(t *testing.T) {
+	const segments = 200_000
+	for _, c := range []struct{ loss, least, most float64 }{{0, 0, 0}, {0.005, 0, 0}, {0.03, 0.98, 1}, {0.3, 0.999, 1}} {
+		random, lossy := rand.New(rand.NewPCG(1, 0)), 0
+		var meter lossMeter
+		for i := range int64(segments) {
+			if random.Float64() >= c.loss {
+				meter.note(0, run{1000 * i, 1000*i + 1000}, 1400)
+			}
+			if meter.lossy {
+				lossy++
+			}
+		}
+		if share := float64(lossy) / segments; share < c.least || share > c.most {
+			t.Errorf("a link that loses %v was lossy for %.4f of the time", c.loss, share)
+		}
+		for i := range int64(mostEvidence + holeWeight) {
+			meter.note(0, run{1000 * (segments + i), 1000 * (segments + i + 1)}, 1400)
+		}
+		if meter.lossy {
+			t.Errorf("a link that lost %v stays lossy", c.loss)
 		}
 	}
 }

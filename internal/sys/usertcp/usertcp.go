@@ -63,6 +63,7 @@ type machine struct {
 	release releases
 	undo    undoer
 	skip    skipper
+	losses  lossMeter
 	recent  uint32 // the peer's timestamp, to be echoed
 	echoed  uint32 // the latest of ours that has come back
 	heard   bool   // nothing is sent before, since there is no timestamp to echo
@@ -88,8 +89,11 @@ func (m *machine) handle(now time.Duration, s *segment, deliver func(offset int6
 		return
 	case s.reset && (offset < m.expected || offset > m.edge):
 		return
-	case s.reset, offset > m.edge, offset < m.expected-maxWindow, ack > m.next, ack < m.acked-maxWindow:
-		m.challenge(now) // RFC 5961
+	case s.reset, s.syn, offset > m.edge, offset < m.expected-maxWindow, ack > m.next, ack < m.acked-maxWindow:
+		m.challenge(now) // RFC 5961. The sender of a SYN answers with a reset, which frees our ports for it.
+		return
+	case m.isTest(offset, s):
+		m.ackAt = now
 		return
 	}
 	if echo := m.echoFor(offset, s); !m.heard || offset <= m.lastAck && int32(echo-m.recent) > 0 {
@@ -116,7 +120,7 @@ func (m *machine) handle(now time.Duration, s *segment, deliver func(offset int6
 	}
 	m.takeSkipped(now, offset, s.data, deliver)
 	m.arrived(now, offset, s, deliver)
-	m.skipHoles(now, s)
+	m.skipHoles(now, offset, s)
 }
 
 // poll fills s with the next segment to send, and reports false if none is due.

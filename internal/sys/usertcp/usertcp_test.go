@@ -357,3 +357,22 @@ func TestTheHelperServesOnlyThoseItIsToldTo(t *testing.T) {
 		}
 	}
 }
+
+func TestASynOnOurPortsDrawsTheAcknowledgementThatClearsThem(t *testing.T) {
+	w := newWire(1, 0)
+	dialler, e := w.ends[0], w.ends[1]
+	syn := header.TCP(dialler.encode(make([]byte, 1500), &segment{seq: e.RecvNext + 5}))
+	syn.SetFlags(uint8(header.TCPFlagSyn))
+	syn.SetChecksum(dialler.pseudoSum(len(syn)))
+	s, ok := e.parse(syn)
+	if !ok {
+		t.Fatal("the SYN was dropped")
+	}
+	var answer segment
+	if e.handle(0, &s, e.deliver); !e.poll(0, &answer) || answer.ack != e.RecvNext || e.err != nil {
+		t.Fatalf("the answer is %+v, and the error %v", answer, e.err)
+	}
+	if e.handle(0, &segment{seq: answer.ack, reset: true}, e.deliver); e.err == nil {
+		t.Error("the dialler's reset left the connection open")
+	}
+}
