@@ -15,7 +15,7 @@ The relay runs TCP itself and reads records out of order, so it can do without t
 | Does the path allow it? | At the next hole the relay resends one old byte, with an acknowledgement across the hole. A kernel ignores all that such a segment says, and reports the duplicate. That report passes the test | Skipping at once, and going back on a stall. Behind a strict check that stops the way down for 1 to 2 s. It is kept for a check that appears later, and for a client's further carriers |
 | Who repairs? | The session, with the sender that it has for quic (`session/skipped.go`) | The carrier, by resending everything. The session would need no change, but each resend would wait for news that comes in order, and stale datagrams would be resent |
 | And pings and joins? | The pilot relies on TCP for those in dozens of places. So the relay tells the client which bytes it skipped, and the carrier resends such messages | Teaching the pilot a third kind of carrier |
-| What if it fails? | Six tests with no answer refuse the path, and the client remembers the network for a day. Three carriers that die after their relays began the test, with none that has outlived a hole, stop it asking for ten minutes | |
+| What if it fails? | Six tests with no answer refuse the path, and the client remembers the network for a day. Three carriers that die after their relays began the test, with none that has outlived a hole, stop it asking for ten minutes. [Later rules](when-to-skip-holes.md) go by outcomes too | |
 
 Until skipping begins or a test fails, the relay echoes an old timestamp for each prompt resend. The kernel then takes the resend for needless and undoes its cut. That acknowledges nothing unseen.
 
