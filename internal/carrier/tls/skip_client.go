@@ -114,7 +114,7 @@ func (s *stream) toldOfSkipping(payload []byte) {
 		return
 	}
 	told := usertcp.Skipping(payload[0])
-	if told == usertcp.SkipRefused && !s.socket.inKernel() {
+	if told == usertcp.SkipRefused && s.socket.own.Load() != nil {
 		told = usertcp.SkipOff // our own TCP answers no test, which says nothing of the path
 	}
 	switch told {
