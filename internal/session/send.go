@@ -298,11 +298,10 @@ func (s *Session) nextWork(usable []*path, next *Stream) work {
 	s.dropStaleDatagrams()
 	datagrams := s.datagrams.len() > 0 && !s.yielding()
 	signals := pending(&s.signals.urgent) || s.canOpen() && !s.suspect(usable[0])
-	datagramsTurn := next == nil && !signals || s.datagramsFirst() // a stream's open is a signal
 	switch {
-	case datagramsTurn && s.callDue():
+	case (next == nil || s.datagramsFirst()) && s.callDue():
 		return workCall
-	case datagrams && datagramsTurn:
+	case datagrams && (next == nil || s.datagramsFirst()):
 		return workDatagram
 	case s.repairNext(next, signals):
 		return workRepair
