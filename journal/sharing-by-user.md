@@ -59,3 +59,16 @@ An exit moves a session that it has no ports for. One user's refusal says nothin
 
 One user's flows share that user's line, in which small datagrams of light flows go first. A line for each flow would change the order of every client's datagrams, and no case asked for it.
 Datagrams still have first call on half of the session, ahead of streams. So a user of UDP can have more than an equal share, but never more than half while streams wait.
+
+## What it costs
+
+These are single runs of `lab hop`, before and after side by side, on a machine that was busy with other work.
+
+| | Before | After |
+|---|---|---|
+| One user's fetches, p50 and p99 | 261 and 466 ms | 266 and 507 ms |
+| Its download | 8.16 Mbit/s | 8.22 Mbit/s |
+| Its call's packets on time, up and down | 100% and 98.8% | 100% and 98.4% |
+| Five users' fetches beside a greedy one on UDP, p50 and p99 | 824 and 2,752 ms | 518 and 1,236 ms |
+
+A gateway of this release worked with exits of 0.5, and one of 0.5 with these exits, in three of the tester's cases without their greedy device.

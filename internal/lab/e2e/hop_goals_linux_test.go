@@ -1,11 +1,14 @@
 package e2e
 
 import (
+	"io"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
 
 	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/lab/chaos"
 	"larchway.example/larchway/internal/lab/domestic"
 	"larchway.example/larchway/internal/lab/load"
 	"larchway.example/larchway/internal/lab/middlebox"
@@ -37,7 +40,7 @@ func TestALoneUsersFetchesCrossAHopInTime(t *testing.T) {
 }
 
 func TestAGreedyUserOfUDPDoesNotDelayAHopsOthers(t *testing.T) {
-	missesHopGoal(t, "a hop does not share out datagrams by user")
+	missesHopGoal(t, "the datagrams of one user of a hop take half of its session")
 	c := domestic.Config{Users: 5, For: 40 * time.Second, Greedy: load.Mix{Downloads: 8, Uploads: 2}, GreedyUDP: true}
 	testkit.Ceiling(t, "the p99 in ms", fetchesThroughHop(t, "lossy", c).P99.Milliseconds(), 1000, 15000)
 }
@@ -68,4 +71,18 @@ func TestAHopSendsAbroadLittleMoreThanItsUsersSendIt(t *testing.T) {
 	ratio := float64(sentOn(hop.Node, "eth0")-sent) / float64(receivedOn(hop.Node, testbed.DomesticDevice)-received)
 	testkit.Remark(t, "bytes sent for each received: %.2f", ratio)
 	testkit.Ceiling(t, "the ratio", ratio, 2, 10)
+}
+
+// Each user's share of the way up is then about 3 KB/s, and three of them want much more.
+func TestEveryUserOfASaturatedHopCanStillFetch(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	bedtest.NeedNamespaces(t)
+	testkit.KnownIssue(t, "clients could fetch nothing", "a busy user of a saturated hop keeps abandoning its tls carriers")
+	c := chaos.Config{Clients: 2, HopUsers: 6, For: time.Minute, Pace: 1, Faults: []string{"flows"}, Log: io.Discard}
+	c.Binary, c.Exits, c.Relays, c.Seed = bedtest.Binary(t), 3, 12, 95130
+	c.Policy = must(middlebox.Parse("tcp-only,loss=10%,rate-up=400k,rate-down=1500k"))
+	c.Dir = filepath.Join(t.ArtifactDir(), "run")
+	_, err := chaos.Run(t.Context(), c)
+	testkit.Check(t, err)
 }
