@@ -8,7 +8,7 @@ Release 0.5 looked for one entry in each transaction. That notices a database wh
 | Sign | Database | Catches |
 |---|---|---|
 | The file's size, time or inode is not as the pool left it, at a transaction's start or before its commit | SQLite | `cat`, `cp`, `dd`, `mv`, and other SQL programs |
-| Another program opened and closed the file for writing within our commit (inotify) | SQLite on Linux | A quick `cp`, whose time our own writes would hide |
+| Another program opened and closed the file for writing within our commit (inotify), and [the file then fails a check](bugs/a-reader-taken-for-a-restore.md) | SQLite on Linux | A quick `cp`, whose time our own writes would hide |
 | A table has another file, or lacks its key | PostgreSQL | `DROP`, `TRUNCATE`, `--clean`, a restore that is under way or was cut short |
 | The tables do not end at one point, or lack the last entry, row or name that this process saw | Both | Tables that are loaded one by one, and `DELETE` |
 | A row that a job has read is not as its entry has it | Both | A byte that the disk has garbled, which would otherwise be answered, and signed with the next change |

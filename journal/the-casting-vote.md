@@ -37,6 +37,7 @@ A change that is made while half of the exits are down is still on that half and
 ## Costs
 
 - With two databases and just half of the exits, the one without the vote sells nothing. If the holder is dead too, nobody does until an exit returns or is retired.
+- Nobody has the vote while the number of exits is odd. If an exit is added or retired so that just half answer, even a lone database sells nothing until more do. A vote from before would not be safe, since with an odd number any database may sell, at exits that the holder's half then lacks.
 - A purge waits while half of the exits are down, even with one database, since a command can renew an account at a single exit.
 - With two exits, a change waits for the slower. On a busy machine, with one exit near and one 100 ms away, the median change took 216 and 221 ms in two runs, where it had taken 136 and 109. With both near it took 4 to 7 ms, and had taken 6 to 12.
 - When one goes silent, the first change waits up to 3 s for it, as it did before only for the first exit.

@@ -130,10 +130,15 @@ func (p *filePool) End(tx *sql.Tx, commit bool) error {
 		_ = tx.Rollback() // it has written nothing
 		return nil
 	}
+	leave, noCommands := p.file.tryQueue()
 	p.visits.take()
 	err := tx.Commit()
-	// The commit's own writes would hide those of a copy that began and ended meanwhile.
-	if p.note() != nil || p.visits.take() {
+	replaced := p.note() != nil
+	visited := noCommands && p.visits.take()
+	leave()
+	// The commit's own writes would hide those of a copy that began and ended meanwhile. But most visitors only read.
+	// A copy has either damaged the file or undone the commit, which the witness notices.
+	if replaced || visited && p.file.Check() != nil {
 		return errors.Join(errOverwritten, p.close())
 	}
 	return err

@@ -29,10 +29,23 @@ func (db *DB) holdQueue() (leave func()) {
 	return func() { _ = lock.Unlock() }
 }
 
+// tryQueue is holdQueue, but does not wait. It reports whether no other process wants the log.
+func (db *DB) tryQueue() (leave func(), isFree bool) {
+	lock := flock.New(db.queuePath())
+	held, err := lock.TryLock()
+	return func() { _ = lock.Unlock() }, held || err != nil
+}
+
 // vouch tells a Pool that the log's last change was a transaction, by giving the queue's file the same time.
 func (db *DB) vouch() {
-	if log, err := os.Stat(db.Path); err == nil {
-		_ = os.Chtimes(db.queuePath(), time.Time{}, log.ModTime()) // or else the Pool checks the whole log
+	var vouched time.Time
+	for { // since another command may commit and vouch between the two steps
+		log, err := os.Stat(db.Path)
+		if err != nil || log.ModTime().Equal(vouched) {
+			return
+		}
+		vouched = log.ModTime()
+		_ = os.Chtimes(db.queuePath(), time.Time{}, vouched) // or else the Pool checks the whole log
 	}
 }
 

@@ -162,6 +162,41 @@ func TestCommandsAndReadersBeginNoNewLife(t *testing.T) {
 	}
 }
 
+// A program that only reads still opens the file for writing, as a copy does.
+func TestAReaderWithinACommitBeginsNoNewLife(t *testing.T) {
+	for name, isCommand := range map[string]bool{"a command": true, "another program": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			file := newShop(t)
+			db := keptOpen(t, file)
+			life := lifeAfter(t, db, 1)
+			other := testkit.Must(db.open(""))
+			defer other.Close()
+			reader := testkit.Must(other.BeginTx(t.Context(), &sql.TxOptions{ReadOnly: true}))
+			testkit.Must(reader.Exec("SELECT count(*) FROM names")) // which holds the commit up
+			done, leave := make(chan error, 1), func() {}
+			go func() {
+				done <- db.Update(func(tx *Tx) error {
+					if isCommand {
+						leave = file.joinQueue()
+					}
+					tx.Write(entry.Accounts, []entry.Row{named(2, "newcomer")})
+					return nil
+				})
+			}()
+			time.Sleep(300 * time.Millisecond)
+			testkit.Check(t, testkit.Must(os.OpenFile(db.Path, os.O_RDWR, 0)).Close())
+			testkit.Check(t, reader.Rollback())
+			err := <-done
+			leave()
+			testkit.Check(t, err)
+			if lifeAfter(t, db) != life {
+				t.Error("it was taken for a restore")
+			}
+		})
+	}
+}
+
 func TestARowThatTheDiskHasGarbledIsNotSignedAndIsMended(t *testing.T) {
 	t.Parallel()
 	file := newShop(t)
