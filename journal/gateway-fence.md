@@ -27,7 +27,9 @@ Two SYNs leave with a hop limit that ends at the home's last router, one for the
 Port 9 is there for a port that the router forwards back into the LAN. If the first SYN expires, the destination is outside.
 If nothing has come in 30 ms, a third SYN leaves with the usual limit, from a socket whose filter drops each packet that has not crossed all the home's routers. An answer to that is proof too.
 
-On Linux a probe holds back its last acknowledgement and ends with a reset. Otherwise it would use up a server that accepts once, such as FTP's for data.
+A firewall's rejection fails a connection just as an expiry does. The first version took one for the other, which left open the UDP services of a router that rejects TCP. On Linux a probe now reads the ICMP message itself.
+
+On Linux a probe also holds back its last acknowledgement and ends with a reset. Otherwise it would use up a server that accepts once, such as FTP's for data.
 
 A modem in front of a router, or a container's host, puts the public address two or three hops away. Counting two for everybody would tunnel a site that really is that near, as in the lab.
 So the gateway counts the leading routers that have private addresses. It stops at three, since many providers number their own routers so.
@@ -37,7 +39,7 @@ Each device has its own findings, because a connection that needs no probe would
 
 ## What is left
 
-A router that rejects TCP with "host prohibited" looks like one that forwards it, so its UDP services are kept from devices only by the `--address`. The same holds for an outer router that sends no ICMP.
+An outer router that sends no ICMP is not counted, so only the `--address` keeps devices from it.
 
 ## One classifier
 

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -76,6 +77,22 @@ func TestARouterIsNotOutsideIfTheShortProbesAreLost(t *testing.T) {
 	f := &fence{home: newHome()}
 	expectOutside(t, f, false, "203.0.113.2:80", "[2001:db8:2::2]:80")
 	expectOutside(t, f, true, "203.0.113.1:80", "[2001:db8:2::1]:80")
+}
+
+func TestARouterThatRejectsTCPIsNotTakenToForwardIt(t *testing.T) {
+	testkit.Slow(t)
+	if ranIsolated(t) {
+		return
+	}
+	router := above(t, machine, "192.168.1", 1)
+	site := above(t, router, "203.0.113", 2)
+	const firewall = "table inet wall { chain in { type filter hook input priority 0; meta l4proto tcp %s; }; }"
+	if err := errors.Join(router.NFT(firewall, "reject with icmpx host-unreachable"), site.NFT(firewall, "drop")); err != nil {
+		t.Skip(err)
+	}
+	f := &fence{home: newHome()}
+	expectOutside(t, f, true, "203.0.113.1:5060", "[2001:db8:2::1]:5060") // which serves only UDP
+	expectOutside(t, f, false, "203.0.113.2:5060", "[2001:db8:2::2]:5060")
 }
 
 func TestWhatHasARouteOfItsOwnOrSharesTheSiteIsNotOutside(t *testing.T) {

@@ -27,7 +27,7 @@ type outcome int
 const (
 	unanswered outcome = iota
 	answered           // by the destination, which accepted or refused it
-	expired            // a router said that it would not get there
+	expired            // on its way through a router
 )
 
 // liesBeyond reports whether there is proof that a destination is none of the first routers on the way to it, whatever their addresses are.
@@ -73,9 +73,12 @@ func liesBeyond(routers int, to netip.AddrPort) bool {
 
 // sendSYN begins a connection from a socket that prepare has set up, and gives it up at the first answer.
 func sendSYN(ctx context.Context, to netip.AddrPort, prepare func(fd uintptr) error) <-chan outcome {
+	wasRejected := func() bool { return false }
 	control := func(_, _ string, raw syscall.RawConn) (err error) {
 		closed := raw.Control(func(fd uintptr) {
 			leaveHalfOpen(fd)
+			wasRejected() // of an earlier socket, if the dialer tries again
+			wasRejected = watchReports(fd, to.Addr())
 			err = prepare(fd)
 		})
 		return errors.Join(closed, err)
@@ -84,13 +87,13 @@ func sendSYN(ctx context.Context, to netip.AddrPort, prepare func(fd uintptr) er
 	go func() {
 		dialer := net.Dialer{Control: front.Both(front.SpareDescriptors, control)}
 		conn, err := dialer.DialContext(ctx, "tcp", to.String())
-		switch {
+		switch rejected := wasRejected(); {
 		case err == nil:
 			conn.Close()
 			result <- answered
 		case errors.Is(err, sockerr.ConnRefused), errors.Is(err, sockerr.ConnReset):
 			result <- answered
-		case errors.Is(err, sockerr.HostUnreachable):
+		case errors.Is(err, sockerr.HostUnreachable) && !rejected:
 			result <- expired
 		default:
 			result <- unanswered

@@ -2,9 +2,12 @@ package gateway
 
 import (
 	"net/netip"
+	"sync"
 	"time"
 
 	"github.com/vishvananda/netlink"
+	"golang.org/x/net/ipv4"
+	"golang.org/x/net/ipv6"
 	"golang.org/x/sys/unix"
 
 	"larchway.example/larchway/internal/base/dest"
@@ -44,6 +47,35 @@ func leaveHalfOpen(fd uintptr) {
 	_ = unix.SetsockoptLinger(int(fd), unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
 }
 
+// watchReports keeps a socket open until wasRejected is called. That tells a firewall's rejection, which may be the router's
+// own, from an expiry, although a connection fails alike by both. Older kernels do not say.
+func watchReports(fd uintptr, to netip.Addr) (wasRejected func() bool) {
+	level, option, timeExceeded := unix.IPPROTO_IP, unix.IP_RECVERR, byte(ipv4.ICMPTypeTimeExceeded)
+	if to.Is6() {
+		level, option, timeExceeded = unix.IPPROTO_IPV6, unix.IPV6_RECVERR, byte(ipv6.ICMPTypeTimeExceeded)
+	}
+	kept, err := unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return func() bool { return true }
+	}
+	_ = unix.SetsockoptInt(kept, level, option, 1) // there is then no report
+	return sync.OnceValue(func() bool {
+		defer unix.Close(kept)
+		report, ok := nextReport(kept)
+		return ok && report[reportType] != timeExceeded
+	})
+}
+
+// A report is a sock_extended_err, and then its sender's sockaddr. These are the offsets of ICMP's type and of an IPv4 address.
+const reportType, reportSender = 5, 16 + 4
+
+// nextReport takes an ICMP message from a socket's queue of errors.
+func nextReport(fd int) (report []byte, ok bool) {
+	control := make([]byte, 128)
+	_, n, _, _, err := unix.Recvmsg(fd, nil, control, unix.MSG_ERRQUEUE|unix.MSG_DONTWAIT)
+	return control[unix.CmsgLen(0):], err == nil && n >= unix.CmsgLen(reportSender+4)
+}
+
 // countRouters returns how many of the first routers on the way out have private addresses, or 1.
 // The last of those may hold the home's public address. Silence does not lower an earlier count.
 func countRouters(before int, subnets []netip.Prefix) int {
@@ -79,14 +111,8 @@ func routerAt(hops int) (router netip.Addr, ok bool) {
 			break
 		}
 	}
-	control := make([]byte, 128)
-	_, n, _, _, err := unix.Recvmsg(fd, nil, control, unix.MSG_ERRQUEUE|unix.MSG_DONTWAIT)
-	// The message is a sock_extended_err of 16 bytes, and then its sender's sockaddr_in.
-	at := unix.CmsgLen(16 + 4)
-	if err != nil || n < at+4 {
-		return router, false
-	}
-	return netip.AddrFrom4([4]byte(control[at:])), true
+	report, ok := nextReport(fd)
+	return netip.AddrFrom4([4]byte(report[reportSender:])), ok
 }
 
 // specificRoutes returns the ranges that have routes of their own, in any table.

@@ -9,6 +9,8 @@ func hearOnlyBeyond(uintptr, netip.Addr, int) error { return nil }
 
 func leaveHalfOpen(uintptr) {}
 
+func watchReports(uintptr, netip.Addr) func() bool { return func() bool { return false } }
+
 func countRouters(int, []netip.Prefix) int { return 1 }
 
 func specificRoutes() ([]netip.Prefix, error) { return nil, nil }
