@@ -18,3 +18,18 @@ Not waiting is not enough. Linux holds up to 208 KiB for each neighbour that doe
 
 The counts need no table. WireGuard keeps the endpoint of a peer's last authentic packet, so counts in that object begin again exactly when the device is heard.
 The cost falls on a device that only receives datagrams. It loses some while departed ones hold half of the buffer.
+
+## What it costs
+
+These are four runs of `BenchmarkGateway` in turn, on three cores of a busy machine. The second column of each pair is the later run. "After" also has the rolls of open connections. No fetch failed in any.
+
+| | Before | Before | After | After |
+|---|---|---|---|---|
+| The devices' fetch p99, ms | 355 | 552 | 292 | 305 |
+| A lone client's, ms | 221 | 222 | 222 | 221 |
+| A page's median, ms | 520 | 566 | 547 | 580 |
+| A video segment's median, ms | 664 | 644 | 777 | 1,027 |
+| The gateway's cores | 0.40 | 0.35 | 0.33 | 0.34 |
+| Its peak memory, MB | 186 | 211 | 162 | 153 |
+
+Video segments were slower in both runs after the change. The cause was not traced, and two runs do not rule out the machine's load.
