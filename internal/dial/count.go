@@ -115,76 +115,32 @@ func (b *Budget) settleLive(now Time, address netip.Addr) {
 // Count returns what the next process must know. That could verify no span, so it has
 // those that a silence or a new address has left, and one for whichever flow is about to send unanswered.
 func (b *Budget) Count(now Time) Count {
-	u, spans := &b.Uplink, b.unverifiable(now)
-	dates := possibleFlows(spans...)
-	for _, s := range b.foreseen(now, spans) {
-		spans, dates = append(spans, s), append(dates, s.last)
-	}
-	g := b.gate
-	if u.any((*Flow).alive) {
-		// No outage has excused them. But as in an outage, a promised dial does not wait for what only two unseen changes could do.
-		unlikely := 0
-		if g.Free(now) <= len(dates) && !slices.ContainsFunc(spans, func(s span) bool { return u.leftBehind(&s) }) {
-			unlikely = max(len(dates)-mostMovedAtOnce(spans), 0)
-		}
-		slices.Sort(dates)
-		g, dates = g.with(dates[unlikely:]...).bequeathed(), dates[:unlikely]
-	}
-	c := g.with(dates...).Count(now)
-	c.Live = b.liveFlows()
-	return c
-}
-
-// unverifiable returns the spans that the next process must count.
-func (b *Budget) unverifiable(now Time) []span {
-	return b.spans(now, nil, func(s *span) bool {
+	u := &b.Uplink
+	spans := b.spans(now, nil, func(s *span) bool {
 		early := s.ofDial && !s.address.IsValid() // no relay can verify a dial that repeated before the first answered
-		return s.unexcused() && now > s.verified+Fresh || s.last > s.verified+overdue || b.Uplink.leftBehind(s) || early
+		return s.unexcused() && now > s.verified+Fresh || s.last > s.verified+overdue || u.leftBehind(s) || early
 	})
-}
-
-// foreseen returns spans, besides those counted, for packets that may leave before the count is next saved.
-func (b *Budget) foreseen(now Time, counted []span) (spans []span) {
-	u, next := &b.Uplink, false
+	dates, next := possibleFlows(spans...), false
 	for _, f := range u.flows {
 		next = next || f.stage == dialling && !u.CanAsk() || u.outage && f.stage == established && f.Movable && !f.Parked
 		switch {
-		case b.silent && f.Movable && f.alive() && (!f.Parked || f.Unanswered()) && !slices.ContainsFunc(counted, func(s span) bool { return s.flow == f.serial }):
-			spans = append(spans, f.until(now+spell))
+		case b.silent && f.Movable && f.alive() && (!f.Parked || f.Unanswered()) && !slices.ContainsFunc(spans, func(s span) bool { return s.flow == f.serial }):
+			dates = append(dates, now+spell)
 		case u.CanAsk() && f.yetToRepeat(now) && u.LeftBehind(f):
-			spans = append(spans, f.until(f.opened+f.SilentFor+HelloTime)) // its first repeat will be a new flow, and nothing is saved then
+			dates = append(dates, f.opened+f.SilentFor+HelloTime) // its first repeat will be a new flow, and nothing is saved then
 		}
 	}
 	if next {
-		spans = append(spans, u.anyFlowUntil(now+dialEvery))
+		dates = append(dates, now+dialEvery)
 	}
-	if len(counted)+len(spans) == 0 && b.idleAsking(now) {
-		spans = append(spans, u.anyFlowUntil(now+overdue)) // after that, the count is saved with its span
+	if len(dates) == 0 && b.idleAsking(now) {
+		dates = append(dates, now+overdue) // after that, the count is saved with its span
 	}
-	return spans
-}
-
-// until returns f's span, had it gone on sending until then.
-func (f *Flow) until(last Time) span {
-	s := f.span
-	s.last = last
-	return s
-}
-
-// anyFlowUntil returns a span for whichever flow sends from the present address until then.
-func (u *Uplink) anyFlowUntil(last Time) span {
-	return span{on: u.Main, address: u.nat(u.Main).address, last: last}
-}
-
-// bequeathed returns a copy of the gate whose possible flows hold back even a promised dial.
-func (g Gate) bequeathed() Gate {
-	g.flows = slices.Clone(g.flows)
-	for i, c := range g.flows {
-		if c.possible() {
-			g.flows[i] = counted{date: c.date, since: c.date, inherited: true}
-		}
+	c := b.gate.with(dates...).Count(now)
+	if c.Live = b.liveFlows(); u.any((*Flow).alive) {
+		c.Possible, c.Inherited = nil, append(c.Inherited, c.Possible...)
 	}
-	return g
+	return c
 }
 
 // Count returns g's saved form.

@@ -178,17 +178,3 @@ func possibleFlows(spans ...span) (dates []Time) {
 	slices.Sort(unplaced)
 	return append(dates, unplaced[max(len(unplaced)-2, 0):]...)
 }
-
-// mostMovedAtOnce returns how many of those spans a single change of address could have moved.
-func mostMovedAtOnce(spans []span) (most int) {
-	for _, s := range spans {
-		moved := 0
-		for _, o := range spans {
-			if o.verified < s.last && s.last <= o.last {
-				moved++
-			}
-		}
-		most = max(most, moved)
-	}
-	return most
-}

@@ -1,6 +1,7 @@
 package pilot_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,27 +9,21 @@ import (
 )
 
 // No relay can vouch for a flow that never had a pong, and it sent for long enough to be moved twice.
-// With four dials that fills the gate, but only if the address changed twice unseen.
-func TestAClientWhoseFirstCarrierNeverAnsweredDialsAsPromisedAfterARestart(t *testing.T) {
-	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
-		w.losesItsFirstCarrier()
-		w.Restart()
-		return w.mustFetch(1000, 30*second)
-	})
-}
-
-// Its first dial's repeat and a keep-alive that is on its way are so far apart that one change cannot have moved both.
-func TestAClientThatIsKilledDuringAKeepAliveDialsAsPromisedThoughItsFirstDialRepeated(t *testing.T) {
-	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
-		w.fault("blackout for=200ms")
-		w.mustFetch(1000, 5*second)
-		w.Run(15 * second)
-		w.lull()
-		sent := w.Sent()
-		w.until(25*second, "keep-alive", func() bool { return w.Sent() > sent })
-		w.Restart()
-		return w.mustFetch(1000, 30*second)
-	})
+func TestTwoChangesOfAddressBesideASilentFirstCarrierKeepTheLimitAfterARestart(t *testing.T) {
+	t.Parallel()
+	for at := 150 * time.Millisecond; at < 1500*time.Millisecond; at += 300 * time.Millisecond {
+		for gap := 400 * time.Millisecond; gap < 4*second; gap += 800 * time.Millisecond {
+			t.Run(fmt.Sprint(at, " ", gap), func(t *testing.T) {
+				w := newWorld(t, "clean", 0)
+				w.open = "recovery.steady"
+				w.After(at, w.Rebind)
+				w.After(at+gap, w.Rebind)
+				w.losesItsFirstCarrier()
+				w.Restart()
+				w.Run(time.Minute)
+			})
+		}
+	}
 }
 
 // One change moves the flow that never had a pong, and the others with it.
