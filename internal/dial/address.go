@@ -159,6 +159,8 @@ func (b *Budget) move(now Time, f *Flow, source netip.AddrPort) Finding {
 	switch {
 	case found == Implausible && u.any(func(o *Flow) bool { return o != f && o.on == f.on && o.alive() && o.moves == 0 }):
 		u.disbelieved = now
+	case f.Hopped && source.Addr() != f.source.Addr():
+		b.gate.insert(counted{date: now, since: never}) // the hop has a new exit, and a NAT may or may not have moved f too
 	case f.moves > 1 && !f.former.IsValid():
 		earlier = append(earlier, now) // it moved before its first pong, so this may be the address that it left
 	case f.revived == 0:

@@ -51,6 +51,8 @@ type Traits struct {
 	SilentFor time.Duration
 	// Proxied says that its relay may see only the address of a proxy before it.
 	Proxied bool
+	// Hopped says that its relay sees only the address of a hop's exit, which changes when the hop fails over.
+	Hopped bool
 	// Uplink is the network that it leaves by.
 	Uplink UplinkID
 }
@@ -244,7 +246,7 @@ func (b *Budget) Closed(now Time, f *Flow, how Ending) {
 	}
 	if how == Cut && !f.Movable && f.Placed() {
 		f.sends(now) // its last segment may have come from a new address, and been reset for that
-		f.hidden = f.Proxied && (f.address.IsLoopback() || f.address.IsPrivate())
+		f.hidden = f.Hopped || f.Proxied && (f.address.IsLoopback() || f.address.IsPrivate())
 	}
 	u.setAside(now, f)
 	for i := range u.past {

@@ -74,3 +74,38 @@ func TestTheCountOfAnEarlierReleaseOpens(t *testing.T) {
 		}
 	}
 }
+
+func TestAHopsNewExitHoldsBackNoPromisedDial(t *testing.T) {
+	b, flows, now := working(3)
+	now += 2 * Window
+	for _, f := range flows {
+		f.Hopped = true
+		b.Seen(now, f, home, now)
+	}
+	for _, f := range flows {
+		b.SeenToMove(now+time.Second, f, away)
+	}
+	now += 10 * time.Second
+	for _, f := range flows {
+		b.Abandoned(now, f)
+	}
+	for range 3 {
+		now += 2 * time.Second
+		b.Closed(now, b.Open(now, Traits{Hopped: true, SilentFor: time.Second}), Dropped)
+	}
+	if wait := b.Opens(now, Need{Since: now}) - now; wait > 30*time.Second {
+		t.Errorf("the fourth dial must wait for %v", wait)
+	}
+}
+
+// The hop's exit has the same address whatever a NAT has done to the user's.
+func TestAConnectionThroughAHopThatIsCutMayHaveMoved(t *testing.T) {
+	b, flows, now := working(2)
+	flows[0].Hopped, flows[0].Movable = true, false
+	b.Closed(now+time.Second, flows[0], Cut)
+	now += 3 * time.Second
+	b.Seen(now, flows[1], home, now)
+	if free := b.Worst(now).Free(now); free != 3 {
+		t.Errorf("%d places are free after two dials and a cut", free)
+	}
+}

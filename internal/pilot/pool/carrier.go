@@ -153,7 +153,8 @@ func (d *Dial) silentFor() time.Duration {
 
 // Add returns the carrier of a new dial, or nil if the budget does not allow one.
 func (p *Pool) Add(now Time, d Dial) *Carrier {
-	flow := p.Budget.Open(now, dial.Traits{Movable: d.Kind.Movable(), SilentFor: d.silentFor(), Proxied: d.Relay.Proxied(), Uplink: d.Uplink})
+	hop, _, _ := d.Relay.Hop()
+	flow := p.Budget.Open(now, dial.Traits{Movable: d.Kind.Movable(), SilentFor: d.silentFor(), Proxied: d.Relay.Proxied(), Hopped: hop != "", Uplink: d.Uplink})
 	if flow == nil {
 		return nil
 	}
