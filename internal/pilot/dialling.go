@@ -35,6 +35,7 @@ func (p *Pilot) planDial(now Time) {
 	n.Wait, n.OtherRelays, n.NoSession = p.sessions.ExitSilent(now), p.sessions.OtherRelays(), !lead.Started() || lead.Stalled()
 	n.Wait = n.Wait || p.speed.comparing != 0 && !n.Compare
 	n.Deadline, n.Reprieve = p.sessions.LastCall(now)
+	n.Hop = p.Invite().Account.IsHop()
 	n.Detours, n.Proxied = p.sessions.Detours(), lead.Core.Proxied()
 	plan := dialer.Next(p.situation(now))
 	p.history.Planned(now, &plan)

@@ -117,3 +117,14 @@ func TestAnAccountThatHasEndedGetsAnEmptyAnswer(t *testing.T) {
 		}))
 	}
 }
+
+func TestAClientWhoseSYNsAreAnsweredInVainAsksTheFleet(t *testing.T) {
+	t.Parallel()
+	queries := queriesIn(t, "clean,block-udp=true", 1, inCrowd(withZone(browse(settled, 30*second, func(r *trial) {
+		r.client.quirks.Proxied = true
+		burnInUse(11)(r)
+	}))))
+	if queries == 0 {
+		t.Error("it never asked")
+	}
+}

@@ -101,8 +101,6 @@ func (s *Situation) nextQuery() Time {
 		return q.asked + silentAgainAfter<<min(q.count-1, mostDoublings)
 	case q.madeIn(s.Pool):
 		return q.asked + askAgainAfter<<min(q.count-1, mostDoublings)
-	case h.dialAnswered:
-		return pool.Never
 	}
 	return s.Now
 }

@@ -163,7 +163,7 @@ func (s *Situation) wear(r *fleet.Relay, kind carrier.Kind) float64 {
 		return 2 * costBlocked
 	case e != nil && e.Outcome == dial.Froze || fleets == advice.Freezes:
 		return 1
-	case e != nil || s.History.downAtCDN(r) > 0:
+	case e != nil || s.Pool.WasInUse(r) || s.History.downAtCDN(r) > 0:
 		return costBlocked
 	case s.worksSomehow(r.Addr):
 		return -costLikely
@@ -264,7 +264,7 @@ func (s *Situation) mayTryNextKind(w *want) bool {
 func (s *Situation) redial(w *want, free *fleet.Relay) *pool.Carrier {
 	demerits := func(c *pool.Carrier) float64 { return s.History.demerits(s.Now, &c.Relay) }
 	blocked := func(e ways.Entry) bool { return e.Outcome == dial.Unreachable && e.Kind.Ordered() }
-	turn := s.History.attempts%2 == 1 && !w.lastCall && slices.ContainsFunc(s.History.Record.Entries(), blocked)
+	turn := s.History.attempts%2 == 1 && slices.ContainsFunc(s.History.Record.Entries(), blocked)
 	useless := func(c *pool.Carrier) bool {
 		better := free == nil
 		if !better && w.Mode == Outage {
@@ -272,6 +272,9 @@ func (s *Situation) redial(w *want, free *fleet.Relay) *pool.Carrier {
 			mayRedial := tls || ignored > 2 || s.History.attempts > dial.Limit
 			spotless := tls && turn && demerits(c) == 0
 			better = spotless || mayRedial && demerits(c) < ignored
+			if w.lastCall { // whose slot says which it is for
+				better = !s.triedInCall(&c.Relay) && (w.forUsed || s.wear(free, w.Dial.Kind) > costBlocked)
+			}
 			if poor := s.poorLastHope(w, free); poor != s.poorLastHope(w, &c.Relay) {
 				better = poor
 			}
@@ -322,6 +325,8 @@ func (s *Situation) best(w *want) (best *fleet.Relay, ready Time) {
 		}
 		if w.blocked && !w.Dial.Evasive && !s.flees(w) {
 			cost = s.wear(&r, kind)
+		} else if w.forUsed && !s.Pool.WasInUse(&r) {
+			cost += costSameRelay
 		}
 		if s.doubtsAdvice(w) && s.warnedOff(r.Addr, kind) {
 			cost = -costBlocked
@@ -351,8 +356,10 @@ func (s *Situation) best(w *want) (best *fleet.Relay, ready Time) {
 		if s.poorLastHope(w, &r) {
 			cost += costBlocked + 1 // after the relays that were in use
 		}
-		if w.lastCall && r.Addr != h.lastRelay {
-			demerits /= 5 // most come from the outage, and only settle ties
+		if w.lastCall && s.triedInCall(&r) {
+			cost += costSameRelay
+		} else if w.lastCall {
+			demerits /= 5 // they come from the outage, and only settle ties
 		}
 		if s.Pool.Any(func(c *pool.Carrier) bool { return c.Alive() && sameSubnet(c.Relay.Addr.Addr(), r.Addr.Addr()) }) {
 			cost += costSameSubnet

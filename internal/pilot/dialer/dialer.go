@@ -88,6 +88,8 @@ type Needs struct {
 	Proxied bool
 	// Deadline is when a waiting session expires, or zero.
 	Deadline Time
+	// Hop says that other sessions pass through this one, and may expire sooner.
+	Hop bool
 	// Reprieve is when it does instead if its exit allows for a time in which it could not answer, or zero.
 	Reprieve Time
 	// Compare asks for one new carrier of kind Kind, to see whether it is quicker.
@@ -145,6 +147,7 @@ type want struct {
 	blocked   bool          // the relays in use may be
 	lastCall  bool          // the session is about to expire
 	cdn       bool          // as in its slot of the last call
+	forUsed   bool          // likewise
 	relay     *fleet.Relay  // if no other will do
 	prospect  prospect      // the disguise, unless the kind has been changed since
 }

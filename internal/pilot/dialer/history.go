@@ -39,13 +39,12 @@ type History struct {
 	lastOf    [carrier.NumKinds]Time // by kind
 	lost      Time                   // when a carrier last failed
 	returned  Time                   // when one last came back
-	lastRelay netip.AddrPort
-	silent    netip.AddrPort // the relay of the last dial that went unanswered, until a carrier comes up
-	errand    Time           // when the last errand began, or zero
-	mirrored  bool           // it brought a mirror's file
-	wanted    Time           // since when a dial has been wanted, or pool.Never
-	cutOff    Time           // since when the relays that answer have led to no exit, or pool.Never
-	luck      uint64         // drawn anew for each dial
+	silent    netip.AddrPort         // the relay of the last dial that went unanswered, until a carrier comes up
+	errand    Time                   // when the last errand began, or zero
+	mirrored  bool                   // it brought a mirror's file
+	wanted    Time                   // since when a dial has been wanted, or pool.Never
+	cutOff    Time                   // since when the relays that answer have led to no exit, or pool.Never
+	luck      uint64                 // drawn anew for each dial
 
 	tries []try // the last few since a carrier came up, the oldest first
 	// liveRoute is the route of a dial that was answered and then failed, until the next dial or a carrier that works.
@@ -174,7 +173,7 @@ func (h *History) Dialled(now Time, p *Plan, congested bool, luck uint64) {
 	}
 	h.retriedUsual = h.retriedUsual || p.Dial.Evasive && p.Dial.Disguise.Usual()
 	h.lastOf[p.Dial.Kind], h.call = now, p.call
-	h.lastRelay, h.everCongested = p.Dial.Relay.Addr, congested
+	h.everCongested = congested
 	if p.Errand == FetchRelays {
 		h.unmirrored++
 	}
@@ -221,11 +220,7 @@ func (h *History) Answered(now Time, c *pool.Carrier) {
 	} else if h.udp.state == udpSilent && slices.ContainsFunc(h.tries, func(t try) bool { return t.refuge && t.stage == ways.Answer }) {
 		h.udp.state = udpDoubted // TCP passes, but not to the silent relays, so it is probably they that are blocked
 	}
-	// One answer says that this is no outage, however its handshake ends. More that
-	// lead nowhere come from something nearer, such as a transparent proxy.
-	if !h.dialAnswered {
-		h.attempts, h.dialAnswered = min(h.attempts, 1), true
-	}
+	h.dialAnswered = true
 }
 
 // Changed takes a carrier's new state.

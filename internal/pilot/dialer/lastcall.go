@@ -9,6 +9,7 @@ import (
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/dial"
 	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/pilot/ways"
 )
 
 // An outage can end at any time, and the network that comes back may be slower and pass
@@ -27,6 +28,7 @@ type slot struct {
 	uplink    int  // how many past the last that worked
 	mirror    bool // it asks for addresses
 	cdn       bool // in a mixed network, it is for the relays behind a CDN and not for the plain ones
+	used      bool // it is for the relays that were in use, and not for those that the censor has yet to see
 }
 
 func udp(before, patience time.Duration) slot {
@@ -44,6 +46,11 @@ func (s slot) by(uplink int) slot {
 
 func (s slot) toCDN() slot {
 	s.cdn = true
+	return s
+}
+
+func (s slot) toUsed() slot {
+	s.used = true
 	return s
 }
 
@@ -75,9 +82,9 @@ type forecast struct {
 // after one second and after three, so with no loss the long dial starts three seconds before the
 // SYN that matters. At heavy loss it needs more SYNs, and several seconds for its handshake.
 var lastCalls = map[forecast][]slot{
-	{likeliest: carrier.UDP}:              {udp(2050*ms, singleShot), tcp(4250*ms, 1150*ms).toCDN(), udp(5650*ms, singleShot), tcp(9150*ms, shortDial)},
+	{likeliest: carrier.UDP}:              {udp(2050*ms, singleShot), tcp(4250*ms, 1150*ms).toCDN(), tcp(9150*ms, shortDial).toUsed(), udp(5650*ms, singleShot).toUsed()},
 	{likeliest: carrier.UDP, lossy: true}: {udp(2200*ms, singleShot), tcp(10300*ms, 7050*ms).toCDN(), udp(1100*ms, singleShot), udp(11650*ms, singleShot), tcp(5300*ms, 2050*ms)},
-	{likeliest: carrier.TCP}:              {tcp(7300*ms, 4050*ms).toCDN(), udp(2200*ms, singleShot), udp(8650*ms, singleShot), tcp(1000*ms, singleShot)},
+	{likeliest: carrier.TCP}:              {tcp(7300*ms, 4050*ms).toCDN(), udp(2200*ms, singleShot), udp(8650*ms, singleShot).toUsed(), tcp(1000*ms, singleShot).toUsed()},
 	{likeliest: carrier.TCP, lossy: true}: {tcp(9300*ms, 7300*ms), udp(950*ms, singleShot).by(1), tcp(13000*ms, shortDial).by(1).toCDN(), tcp(4900*ms, shortDial)},
 }
 
@@ -250,6 +257,9 @@ func (s *Situation) aimAtDeadline(w *want, budget dial.Gate) {
 		// The call is worth most with the latest addresses.
 		w.fetchRelays(shortDial)
 		w.notBefore, w.spread, w.reserve = call-lastErrand, 0, 0
+	case s.hopLook() < call:
+		w.notBefore, w.Dial.Kind, w.Dial.Patience = s.hopLook(), s.kindOver(carrier.TCP), singleShot
+		w.lastCall, w.spread, w.reserve = true, 0, 0
 	case s.owesLook():
 		w.notBefore, w.Dial.Kind, w.Dial.Patience = s.aim()-lookBefore, s.kindOver(carrier.UDP), singleShot
 		w.lastCall, w.spread, w.reserve = true, 0, 0
@@ -257,11 +267,11 @@ func (s *Situation) aimAtDeadline(w *want, budget dial.Gate) {
 		w.notBefore = call - dial.Gap
 	default:
 		next, ok := s.nextSlot(s.placesForCall(budget))
-		w.lastCall, w.call, w.blocked, w.spread, w.reserve = true, s.forecast(), true, 0, 0
+		w.lastCall, w.call, w.blocked, w.spread, w.reserve = true, s.forecast(), !next.used, 0, 0
 		w.notBefore = s.Deadline + 1
 		if ok {
 			w.notBefore, w.Dial.Kind, w.Dial.Patience = s.aim()-next.before, s.kindOver(next.transport), next.patience
-			w.uplink, w.cdn = s.uplinkAfter(next.uplink), next.cdn
+			w.uplink, w.cdn, w.forUsed = s.uplinkAfter(next.uplink), next.cdn, next.used
 			if next.mirror {
 				w.fetchRelays(next.patience)
 			}
@@ -278,6 +288,11 @@ func (s *Situation) callGoesOn() bool {
 // poorLastHope reports whether a last dial should rather go to a relay of the other sort. A CDN's take no UDP.
 func (s *Situation) poorLastHope(w *want, r *fleet.Relay) bool {
 	return w.lastCall && (r.Proxied() && listens(w.Dial.Kind) || r.Proxied() != w.cdn && s.forecast().mixed)
+}
+
+// triedInCall reports whether an earlier slot of the last call has gone to r.
+func (s *Situation) triedInCall(r *fleet.Relay) bool {
+	return slices.ContainsFunc(s.History.tries, func(t try) bool { return t.Place() == ways.PlaceOf(r) && s.Now < t.at+leastWait })
 }
 
 // kindOver returns the likeliest kind over a transport.

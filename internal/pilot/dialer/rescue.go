@@ -107,6 +107,7 @@ func (s *Situation) rescue() want {
 		w.notBefore = s.Pool.Budget.AffordsAt(now, dial.Use{Dial: true, Sends: s.repeats(w.Dial.Kind), Elsewhere: s.mayWorkElsewhere(uplink)})
 	}
 	w.notBefore, w.Dial.Patience = min(w.notBefore, due), s.patience(w.prospect)
+	s.lookForUsers(&w)
 	s.aimAtDeadline(&w, budget)
 	if due < s.Pool.Began()+savesAfter {
 		w.notBefore = min(w.notBefore, due) // the deadline may be earlier than that, as after a sleep

@@ -6,6 +6,8 @@ import (
 
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/dial"
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/pilot/ways"
 )
 
 // A parked carrier stays open and sends nothing, since it may be a new flow that nothing
@@ -26,7 +28,11 @@ const (
 // beginOutage holds the carriers that the budget has parked, and ends the dials whose repeats
 // would be under a second apart. With reset, it began as a TCP connection was ended.
 func (p *Pool) beginOutage(reset bool) {
+	p.lost = nil
 	for _, c := range p.Carriers {
+		if c.Up() && c.Confirmed {
+			p.lost = append(p.lost, ways.PlaceOf(&c.Relay))
+		}
 		c.Held = c.Held || c.flow.Parked
 		if c.State == Dialing && c.silentFor() < SingleShot {
 			c.Patience = min(c.Patience, c.silentFor())
@@ -36,6 +42,9 @@ func (p *Pool) beginOutage(reset bool) {
 		}
 	}
 }
+
+// WasInUse reports whether r had a carrier when the latest outage began.
+func (p *Pool) WasInUse(r *fleet.Relay) bool { return slices.Contains(p.lost, ways.PlaceOf(r)) }
 
 // CanAsk reports whether some live carrier may send without the budget's leave.
 func (p *Pool) CanAsk() bool { return p.uplink.CanAsk() }

@@ -22,6 +22,7 @@ import (
 
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/dial"
+	"larchway.example/larchway/internal/pilot/ways"
 )
 
 // Time is a reading of a monotonic clock that also runs during sleep.
@@ -96,19 +97,20 @@ type Pool struct {
 
 	lastID         ID
 	backlogFrom    Time
-	worked         Time       // when the latest round trip began, on any carrier
-	answered       Time       // when one last ended, or a dial succeeded
-	heard          Time       // from any relay
-	unheard        Time       // the first packet sent since then
-	resumed        Time       // when the process last woke from a pause
-	overrun        Time       // when a queue last kept every carrier failed
-	sparedTo       Time       // the pings of short last calls will have been earned again then
-	stallsUntil    Time       // the link is known to stall until then; see stall.go
-	convalescent   bool       // that was lately, and a crowd's filler would bring it back
-	lastUnanswered Time       // when a dial was last given up
-	suspects       []*Carrier // closed, and waiting for a witness; see verdict.go
-	ignoredDial    *Carrier   // likewise
-	pauses         []pause    // the latest; see pauses.go
+	worked         Time         // when the latest round trip began, on any carrier
+	answered       Time         // when one last ended, or a dial succeeded
+	heard          Time         // from any relay
+	unheard        Time         // the first packet sent since then
+	resumed        Time         // when the process last woke from a pause
+	overrun        Time         // when a queue last kept every carrier failed
+	sparedTo       Time         // the pings of short last calls will have been earned again then
+	stallsUntil    Time         // the link is known to stall until then; see stall.go
+	convalescent   bool         // that was lately, and a crowd's filler would bring it back
+	lost           []ways.Place // see WasInUse
+	lastUnanswered Time         // when a dial was last given up
+	suspects       []*Carrier   // closed, and waiting for a witness; see verdict.go
+	ignoredDial    *Carrier     // likewise
+	pauses         []pause      // the latest; see pauses.go
 	wake           Time
 }
 
