@@ -241,11 +241,12 @@ func (s *Situation) overdueKind() (carrier.Kind, bool) {
 	h, began := s.History, s.Pool.Began()
 	for kind := range s.kinds() {
 		every := lookEvery
-		if !listens(kind) {
-			every += lookEvery / 2 // its repeats take a second place
-		}
-		if kind.Movable() && s.parked() {
+		switch {
+		case !s.parked():
+		case kind.Movable():
 			every *= 2 // an old flow is looking all the time, but only at one relay
+		case !listens(kind):
+			every += lookEvery / 2 // its repeats take a second place, and that flow has two
 		}
 		if h.attempts >= quickDials && s.Now >= max(h.lastOf[kind], began)+every {
 			return kind, true

@@ -118,10 +118,11 @@ func (s *Situation) vouchedInPart() bool {
 }
 
 // tcpLeads reports whether TCP is the likelier kind after a joint silence, since it gets past a block of UDP as well
-// as one of the relays. At heavy loss UDP has one dial first, whose copies make its silence telling.
+// as one of the relays. But it may be the relays, so UDP has one of the first two dials. At heavy loss that is the first, whose copies make its silence telling.
 func (s *Situation) tcpLeads() bool {
 	ignored := func(t try) bool { return overUDP(t.Kind) && t.stage == ways.Answer }
-	return s.udp() == udpSilent && (s.Pool.Loss() < heavyLoss || slices.ContainsFunc(s.History.tries, ignored))
+	first := len(s.History.tries) == 0 && s.Pool.Loss() < heavyLoss
+	return s.udp() == udpSilent && (first || slices.ContainsFunc(s.History.tries, ignored))
 }
 
 // flees reports whether w is a dial over TCP that takes UDP for blocked. Until one is answered,

@@ -101,7 +101,7 @@ func (s *Situation) rescue() want {
 		w.notBefore = s.Pool.Budget.AffordsAt(now, dial.Use{Dial: true})
 	case s.owesRepeats(w.Dial.Kind):
 		w.notBefore = s.Pool.Budget.AffordsAt(now, dial.Use{Dial: true, Sends: shortDial, Probe: true})
-	case h.attempts >= quick || h.attempts > 0 && s.Pool.Congested:
+	case h.attempts >= quick:
 		w.notBefore = s.Pool.Budget.AffordsAt(max(now, s.lastTurn()+leastWait), dial.Use{Dial: true, Sends: s.repeats(w.Dial.Kind), Probe: s.parked()})
 	default:
 		w.notBefore = s.Pool.Budget.AffordsAt(now, dial.Use{Dial: true, Sends: s.repeats(w.Dial.Kind), Elsewhere: s.mayWorkElsewhere(uplink)})
@@ -156,7 +156,7 @@ func (s *Situation) listenLonger(w *want, spread bool) {
 	case w.Dial.Patience != singleShot:
 	case spread && !w.lastCall && !s.parked(): // a parked flow would find a slow link too, and cannot probe beside a dial
 		w.Dial.Longer = longestListen
-	case spread || w.lastCall || s.restarting() || s.Pool.MayStall(s.Now):
+	case spread || w.lastCall || s.restarting() || s.Pool.Congested || s.Pool.MayStall(s.Now):
 		w.Dial.Longer = max(w.Dial.Longer, shortDial)
 	}
 	w.Dial.Patience = max(w.Dial.Patience, singleShot+w.Dial.Longer)
@@ -199,8 +199,8 @@ func (s *Situation) patience(p prospect) time.Duration {
 		return s.Pool.Budget.Affords(s.Now, dial.Use{Dial: true, Sends: d, Probe: probe})
 	}
 	// A quic dial's single shot is as long as the link needs.
-	switch slow := s.Pool.Congested || !listens(kind) && s.roundTrip() > singleShot*2/3; {
-	case listens(kind) && (s.looks(kind) || !slow && s.History.everUp && s.Censored()):
+	switch slow := !listens(kind) && s.roundTrip() > singleShot*2/3; {
+	case listens(kind) && (s.looks(kind) || s.History.everUp && s.Censored()):
 		return singleShot // the place of its repeats is worth more to a dial to another relay
 	case listens(kind) && s.restarting():
 		return singleShot // likewise, and it listens on beside that dial
