@@ -79,6 +79,8 @@ The case then passed in 16 runs of 16. In three of them fewer than two clients m
 `TestAnAddressThatNobodyEverReachesIsBurned` wanted a move 60 s after complaints about quic alone, which is just what the failing runs showed their relays. It now wants one at 60 s if TCP has failed too, and a second test wants one at 75 s if nobody tries.
 `TestASmallRelayKnowsThatItIsBurnedThoughNobodyHasTriedTCP` follows the same constant, so it too allows 75 s. A second reader accepted both, as a real delay that the fix forces.
 
+**Later**, an exit came to ask [only a few](every-user-of-a-burned-relay-tried-tcp.md) of those who complain.
+
 **What is left.** Over 16 clients that are all in their first minute can make the relay spend one spare, if its port is closed after they have joined. If no client dials in time, as those of the fourth release never do, the relay still spends one spare.
 
 **Tests.** `port_test.go` in `internal/advice`, `TestAClosedUDPPortIsNoBurn` and `TestAClientWithOneOtherRelayTriesTCPToo`. Two older tests wanted a burn from complaints about quic alone, which is all that a closed port causes. Their clients now fail over TCP as well.

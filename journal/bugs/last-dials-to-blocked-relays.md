@@ -27,3 +27,12 @@ Three dials over TCP would all have to be single shots, which a link with a roun
 Closing the parked flow when the saving begins frees two places. But it trades one try over UDP for another, gives TCP no third dial, and makes every outage that ends in its last 72 s last until the call. We built neither.
 
 **Tests.** `TestTheLastCallTriesUsedAndUnusedRelaysByEachTransport`. `TestTheLastCallFindsAnyHalfOfTheRelays` is expected to fail.
+
+## A consequence
+
+With two dials over TCP in a call that had failed, the dials after it all went over UDP for 80 s, and `TestTheLastCallGetsThroughASlowLinkThatHasLostUDP` found that. TCP's longer turn is now only for a client with a parked flow, which is what makes places scarce.
+
+## A session that seemed to outlive its 305 s
+
+In release 0.5, `lab sim outage --seed 98101116` said that a session went on after 305.002 s. Its trace shows a carrier up at 302.4 s, and a packet of a Welcome's size back at 304.3 s.
+That tls carrier then stalled twice at 30% loss, and the resume was logged at 310.0 s. The checker dates the client's request 5 s before that. So the session had a carrier in time, and we changed neither it nor the checker.

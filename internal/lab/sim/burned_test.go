@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
@@ -143,4 +144,51 @@ func TestALoneClientWhoseRelaysAreBurnedIsSoonBackWhereFlowsFreeze(t *testing.T)
 		}
 	}
 	testkit.Ceiling(t, "the number of clients in 60 that stood for over 10 s", stood, 4, 28)
+}
+
+// dialsAfterAllIsBurned burns every relay under the client that prepare has started, and returns the kinds of its dials in the next 15 s.
+func dialsAfterAllIsBurned(network string, seed uint64, prepare func(*trial)) (kinds []string) {
+	must(Row{Name: "burned", network: network, play: func(r *trial) {
+		prepare(r)
+		var all []string
+		r.onEvent = func(e report.Event) {
+			if e.Name == report.Dial {
+				all = append(all, e.Kind)
+			}
+		}
+		r.begin()
+		for _, relay := range r.relays {
+			r.world.censor("burn", fmt.Sprint("relay=", relay.Addr), 20*second)
+		}
+		r.Run(15 * second)
+		kinds = slices.Clone(all)
+		r.end(0)
+	}}.Try(seed, false, Options{}))
+	return kinds
+}
+
+func TestOneOfTheFirstTwoDialsAfterAJointSilenceGoesOverUDP(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		kinds := dialsAfterAllIsBurned("clean,freeze=50%,loss=3%", seed+1, func(r *trial) { r.warm(period{150 * second, 160 * second}) })
+		if len(kinds) < 2 || !slices.Contains(kinds[:2], "quic") {
+			t.Errorf("seed %d: it dialled %v", seed+1, kinds)
+		}
+	}
+}
+
+func TestALightUserBehindAQueueKeepsItsQuickDials(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		kinds := dialsAfterAllIsBurned("clean", seed+1, func(r *trial) {
+			r.start(false)
+			r.watchStall()
+			r.Run(100 * second)
+			testkit.Check(t, r.Fault("set rtt=400ms"))
+			r.Run(3 * second)
+		})
+		if len(kinds) < 3 {
+			t.Errorf("seed %d: it dialled %v", seed+1, kinds)
+		}
+	}
 }
