@@ -18,3 +18,17 @@ func TestAnInheritedCountHoldsAPromisedDialBackOnlyUntilAnOutage(t *testing.T) {
 		t.Errorf("in an outage there is room at %v, and %d places are free", g.room(0), g.Free(0))
 	}
 }
+
+// Four dials and two unseen moves are six flows, so even a promised dial would be a seventh.
+func TestARestartWaitsForAFlowThatMayHaveMovedTwice(t *testing.T) {
+	b, flows, now := working(4)
+	first := flows[0].Opened()
+	for range 5 {
+		now += time.Second
+		b.Sent(now, flows[0])
+	}
+	next := NewBudget(now, b.Count(now).Restore(now, 0), func() {})
+	if at := next.Opens(now, Need{Since: now}); at < first+time.Minute {
+		t.Errorf("it may dial %v after the first of the six", at-first)
+	}
+}

@@ -1,30 +1,11 @@
 package pilot_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"larchway.example/larchway/client/report"
 )
-
-// No relay can vouch for a flow that never had a pong, and it sent for long enough to be moved twice.
-func TestTwoChangesOfAddressBesideASilentFirstCarrierKeepTheLimitAfterARestart(t *testing.T) {
-	t.Parallel()
-	for at := 150 * time.Millisecond; at < 1500*time.Millisecond; at += 300 * time.Millisecond {
-		for gap := 400 * time.Millisecond; gap < 4*second; gap += 800 * time.Millisecond {
-			t.Run(fmt.Sprint(at, " ", gap), func(t *testing.T) {
-				w := newWorld(t, "clean", 0)
-				w.open = "recovery.steady"
-				w.After(at, w.Rebind)
-				w.After(at+gap, w.Rebind)
-				w.losesItsFirstCarrier()
-				w.Restart()
-				w.Run(time.Minute)
-			})
-		}
-	}
-}
 
 // One change moves the flow that never had a pong, and the others with it.
 func TestOneChangeOfAddressBesideSuchACarrierKeepsTheLimitAfterARestart(t *testing.T) {

@@ -8,7 +8,7 @@
 
 **Cost.** A client that restarts within a minute of unanswered packets waits out that minute a little more often. The rule had mended 3 of 21 such seeds.
 
-**Test.** `TestTwoChangesOfAddressBesideASilentFirstCarrierKeepTheLimitAfterARestart`.
+**Test.** `TestARestartWaitsForAFlowThatMayHaveMovedTwice`. It replaces two tests that wanted the promised dial in that place.
 
 ## The ways that are left
 
