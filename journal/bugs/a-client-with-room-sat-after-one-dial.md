@@ -21,6 +21,9 @@ These are stalls in seconds, as the mean and the 90th percentile, on `field,burn
 
 The last column gained nothing, and was not kept. The first fix changed 13 of 100 light users' runs, and their mean from 24.8 to 23.2 s.
 
+With the other changes to the dialer since release 0.5, `lab scorecard blocked udp-blocked --profile hostile,burn-every=0,penalty=2m --seed 6001 --seeds 150` has a p90 stall of 6.5 s after a block, where it had 32.1 s.
+The median when UDP is blocked went from 32.7 to 33.7 s.
+
 **Cost.** A client with no advice is about 2 s slower on average when UDP is blocked. A crowd behind a full queue makes three quick dials each, and not one.
 
 **What is left.** Most of the long stalls that we then read were of clients that had made three or four dials in the minute before, or whose new carriers froze.

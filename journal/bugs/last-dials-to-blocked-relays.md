@@ -12,7 +12,7 @@
 **Fix.** The pool remembers which relays had carriers when the outage began. Each slot of the call says whether it is for those or for the others, and a relay that the call has tried comes after those that it has not.
 Beside a parked flow, the second dial over TCP now comes before the second over UDP.
 
-With eight relays and outages of up to 280 s, no simulated session now expires if the four in use are blocked, or the other four, whichever transport is left.
+With eight relays and outages of up to 280 s, no simulated session now expires if the four in use are blocked, or the other four, whichever transport is left. The tester's record then had no expiry in 20.
 
 **Cost.** Beside a parked flow, a network that comes back with only UDP has one dial and not two.
 
