@@ -12,6 +12,7 @@ import (
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/sys/sockerr"
 )
 
 // A comeback is an outage that ends on a network which passes one transport, and only to half of eight relays.
@@ -139,15 +140,21 @@ func TestAHopKeepsDiallingForUsersWhoseDeadlinesComeFirst(t *testing.T) {
 	}
 }
 
-// A crashed relay's machine answers a SYN with a reset, and so do a proxy and a censor that reads hellos.
-func TestDialsThatAreAnsweredInVainDoNotSpendTheMinute(t *testing.T) {
+// A crashed relay's machine answers a SYN with a reset.
+func TestRefusedDialsDoNotSpendTheMinute(t *testing.T) {
 	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
 		w.busy()
-		w.Proxied = true
 		for _, r := range w.Invite.Relays {
 			w.fault(fmt.Sprint("burn for=100s relay=", r.Addr))
 		}
-		longest := w.longestWithout(90*second, func(report.Event) bool { return true })
+		longest := w.longestWithout(90*second, func(e report.Event) bool {
+			if id := w.LastDial.Carrier; e.Kind == "tls" {
+				w.Pilot.HandleAnswered(w.Clock(), id)
+				w.Pilot.HandleEnded(w.Clock(), id, sockerr.ConnRefused)
+				w.Drive()
+			}
+			return true
+		})
 		if longest > 31*second {
 			t.Errorf("it made no dial for %v", longest)
 		}

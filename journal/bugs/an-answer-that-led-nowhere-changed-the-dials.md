@@ -7,8 +7,12 @@
 **Cause.** The dialer took any answer to a first packet as proof that there was no outage. It gave the quick dials back, and ruled the query out.
 But a dead relay's machine answers with a reset, and a proxy or a censor that reads hellos answers every SYN.
 
-**Fix.** Both rules are gone. Only a carrier that comes up ends an outage's count.
+**Fix.** A dial that the other side ends takes the quick dials away again. An answer no longer rules out the query.
 
-**Cost.** After a handshake that stalls, an outage has its three quick dials and not five. A slow handshake can be followed by a query that was not needed.
+**What lost.** We first removed the giving back altogether. At 30% loss with only TCP, an answered handshake takes seconds, and the dials beside it are what ends the outage. Three of 600 seeds of `TestStreamsMoveOnALoneTLSCarrierAtHeavyLoss` then broke P4, in stalls of 52 to 66 s.
 
-**Tests.** `TestDialsThatAreAnsweredInVainDoNotSpendTheMinute`, `TestAClientWhoseSYNsAreAnsweredInVainAsksTheFleet`.
+**What is left.** A handshake that only stalls looks like a slow one, so it still gives the quick dials back once.
+
+**Cost.** A slow handshake can be followed by a query that was not needed.
+
+**Tests.** `TestRefusedDialsDoNotSpendTheMinute`, `TestAClientWhoseSYNsAreAnsweredInVainAsksTheFleet`.

@@ -220,7 +220,11 @@ func (h *History) Answered(now Time, c *pool.Carrier) {
 	} else if h.udp.state == udpSilent && slices.ContainsFunc(h.tries, func(t try) bool { return t.refuge && t.stage == ways.Answer }) {
 		h.udp.state = udpDoubted // TCP passes, but not to the silent relays, so it is probably they that are blocked
 	}
-	h.dialAnswered = true
+	// One answer says that this is no outage, however slow its handshake is. More that
+	// lead nowhere come from something nearer, such as a transparent proxy.
+	if !h.dialAnswered {
+		h.attempts, h.dialAnswered = min(h.attempts, 1), true
+	}
 }
 
 // Changed takes a carrier's new state.
@@ -405,8 +409,12 @@ func (h *History) demerits(now Time, r *fleet.Relay) float64 {
 	return 0
 }
 
-// Ended says that c was refused or ended from the other side.
+// Ended says that c was refused or ended from the other side. A dead relay's machine
+// or its CDN answers like that, so the answer gives the outage no quick dial back.
 func (h *History) Ended(c *pool.Carrier) {
+	if c.State == pool.Dialing {
+		h.attempts = max(h.attempts, len(h.tries))
+	}
 	if place := faulty(c).Place(); place.Host != "" {
 		h.down = append(slices.DeleteFunc(h.down, func(p ways.Place) bool { return p == place }), place)
 	}
