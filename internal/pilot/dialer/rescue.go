@@ -101,7 +101,7 @@ func (s *Situation) rescue() want {
 		w.notBefore = s.Pool.Budget.AffordsAt(now, dial.Use{Dial: true})
 	case s.owesRepeats(w.Dial.Kind):
 		w.notBefore = s.Pool.Budget.AffordsAt(now, dial.Use{Dial: true, Sends: shortDial, Probe: true})
-	case h.attempts >= quick:
+	case h.attempts >= quick || h.attempts > 0 && s.overrun():
 		w.notBefore = s.Pool.Budget.AffordsAt(max(now, s.lastTurn()+leastWait), dial.Use{Dial: true, Sends: s.repeats(w.Dial.Kind), Probe: s.parked()})
 	default:
 		w.notBefore = s.Pool.Budget.AffordsAt(now, dial.Use{Dial: true, Sends: s.repeats(w.Dial.Kind), Elsewhere: s.mayWorkElsewhere(uplink)})
@@ -138,6 +138,12 @@ func (s *Situation) rescue() want {
 	return w
 }
 
+// overrun reports whether a queue is the likely cause of the outage, since carriers have lately come back from behind it.
+// A queue alone is no such sign: many links have one, and their relays are blocked like any others.
+func (s *Situation) overrun() bool {
+	return s.Pool.Congested && s.Now < s.History.returned+congestedWait
+}
+
 // owesRepeats reports whether this is the first dial over TCP that has room to repeat its SYN, and
 // loss may explain the silence of all the single shots before it. It then goes as soon as it has that room.
 func (s *Situation) owesRepeats(kind carrier.Kind) bool {
@@ -156,7 +162,7 @@ func (s *Situation) listenLonger(w *want, spread bool) {
 	case w.Dial.Patience != singleShot:
 	case spread && !w.lastCall && !s.parked(): // a parked flow would find a slow link too, and cannot probe beside a dial
 		w.Dial.Longer = longestListen
-	case spread || w.lastCall || s.restarting() || s.Pool.Congested || s.Pool.MayStall(s.Now):
+	case spread || w.lastCall || s.restarting() || s.Pool.MayStall(s.Now):
 		w.Dial.Longer = max(w.Dial.Longer, shortDial)
 	}
 	w.Dial.Patience = max(w.Dial.Patience, singleShot+w.Dial.Longer)
@@ -199,8 +205,8 @@ func (s *Situation) patience(p prospect) time.Duration {
 		return s.Pool.Budget.Affords(s.Now, dial.Use{Dial: true, Sends: d, Probe: probe})
 	}
 	// A quic dial's single shot is as long as the link needs.
-	switch slow := !listens(kind) && s.roundTrip() > singleShot*2/3; {
-	case listens(kind) && (s.looks(kind) || s.History.everUp && s.Censored()):
+	switch slow := s.overrun() || !listens(kind) && s.roundTrip() > singleShot*2/3; {
+	case listens(kind) && (s.looks(kind) || !slow && s.History.everUp && s.Censored()):
 		return singleShot // the place of its repeats is worth more to a dial to another relay
 	case listens(kind) && s.restarting():
 		return singleShot // likewise, and it listens on beside that dial
