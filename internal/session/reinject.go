@@ -71,7 +71,7 @@ type reinjector struct {
 	freshAt  Time // when a path last came into use, which earlier tries did not have
 	added    bool // a path has been, since the last round
 	size     int  // of each stream's bytes, unless they are a request
-	many     bool // more streams stand than the smallest round has room for
+	many     bool // more streams stand than the smallest round has room for, and the paths may lose their tries
 	starving bool // some short flight has waited starvingAfter for its turn
 	hurryTo  Time // a while after a stream last stood still
 }
@@ -157,7 +157,7 @@ func (s *Session) planReinjections(usable []*path, resuming bool) {
 		}
 		n.starving = n.starving || s.turns.crawling && !s.turns.ordered && st.short() && st.needsTurn() && s.now-st.standstill.since > starvingAfter
 	}
-	n.many = len(n.streams) > manyStreams
+	n.many = len(n.streams) > manyStreams && !s.turns.ordered
 	slices.SortFunc(n.streams, func(a, b *Stream) int {
 		return cmp.Or(cmp.Compare(a.rank(), b.rank()), cmp.Compare(a.reinjectedAt, b.reinjectedAt), cmp.Compare(a.id, b.id))
 	})
@@ -204,7 +204,10 @@ func (s *Session) planReinjections(usable []*path, resuming bool) {
 func (s *Session) leastProgress(every time.Duration) int {
 	needed := 0
 	for _, st := range s.reinjections.streams {
-		if st.owedATry() {
+		// Ordered paths deliver what they hold, and more copies would only wait in front of others' bytes.
+		// A request is answered only when whole, so a few bytes of each would move none.
+		inVain := s.turns.ordered && (!st.needsTurn() || st.request())
+		if st.owedATry() && !inVain {
 			needed += frameHeader + leastReinjectSize
 		}
 	}
