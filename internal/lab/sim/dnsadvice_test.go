@@ -121,7 +121,7 @@ func TestAnAccountThatHasEndedGetsAnEmptyAnswer(t *testing.T) {
 func TestAClientWhoseSYNsAreAnsweredInVainAsksTheFleet(t *testing.T) {
 	t.Parallel()
 	queries := queriesIn(t, "clean,block-udp=true", 1, inCrowd(withZone(browse(settled, 30*second, func(r *trial) {
-		r.client.quirks.Proxied = true
+		r.quirks.Proxied = true
 		burnInUse(11)(r)
 	}))))
 	if queries == 0 {
