@@ -137,7 +137,8 @@ func (b *Budget) Count(now Time) Count {
 		dates = append(dates, now+overdue) // after that, the count is saved with its span
 	}
 	c := b.gate.with(dates...).Count(now)
-	if c.Live = b.liveFlows(); u.any((*Flow).alive) {
+	c.Live = b.liveFlows()
+	if u.any((*Flow).alive) {
 		c.Possible, c.Inherited = nil, append(c.Inherited, c.Possible...)
 	}
 	return c
