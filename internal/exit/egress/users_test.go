@@ -13,7 +13,6 @@ import (
 
 	"larchway.example/larchway/internal/base/share"
 	"larchway.example/larchway/internal/base/testkit"
-	"larchway.example/larchway/internal/exit/reach"
 )
 
 // Each of these has one greedy user of an account take all that it can of one thing.
@@ -21,14 +20,16 @@ import (
 var greedy, modest = member{Holder: 1, User: 1}, member{Holder: 1, User: 2}
 
 // retryDeadNames keeps asking for names whose servers are silent, until ctx ends.
+// Each retry comes before package reach has given up the last one's place.
 func retryDeadNames(ctx context.Context, l *lookups, who member, n int) {
-	names := reach.New(netip.MustParseAddrPort("192.0.2.53:53"), netip.Addr{})
-	silent := &silentResolver{accountLookups: accountLookups{l, who}}
+	const placeKept, retryAfter = 11 * time.Second, 9 * time.Second
+	asker := accountLookups{l, who}
 	for i := range n {
 		go func() {
-			for ctx.Err() == nil {
-				_, _ = names.LookUp(ctx, silent, fmt.Sprintf("tracker.gone%d.test", i))
-				time.Sleep(time.Second)
+			name := fmt.Sprintf("tracker.gone%d.test.", i)
+			for ctx.Err() == nil && asker.BeginQuestion(ctx, name) == nil {
+				time.AfterFunc(placeKept, func() { asker.EndQuestion(name) })
+				time.Sleep(retryAfter)
 			}
 		}()
 	}
@@ -67,6 +68,8 @@ func TestDeadNamesLeaveOthersAPlaceAtTheResolver(t *testing.T) {
 			}
 			stop()
 			time.Sleep(time.Hour)
+			l.questions.mu.Lock()
+			defer l.questions.mu.Unlock()
 			if n := len(l.questions.accounts); n > 0 {
 				t.Errorf("%d accounts still have questions", n)
 			}
