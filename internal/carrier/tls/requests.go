@@ -98,6 +98,7 @@ func (c *conn) openRequests(secure net.Conn, t carrier.Target, o carrier.Options
 
 	number := randomNumber()
 	r.limits, r.number, r.batches = newUploadLimits(t.Addr), number+1, make(chan []byte)
+	r.method = newUploadMethod(t.Addr)
 	ctx := r.ctx
 	if dressed {
 		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteRequest: func(httptrace.WroteRequestInfo) { r.askForParts() }})
@@ -139,13 +140,21 @@ func (r *requests) do(request *http.Request) (*http.Response, error) {
 		r.limits.took(made)
 	} else if r.web.Available() == 0 && r.ctx.Err() == nil {
 		if r.web.Err() == nil {
-			err = fmt.Errorf("%w, after %d", carrier.ErrUsedUp, made)
-			r.limits.usedUp(made)
-			r.troubled(false)
+			err = r.cutOff(request, made)
 		}
 		r.end(err)
 	}
 	return response, err
+}
+
+// cutOff learns from a request at which the CDN stopped taking any on a connection that is still open.
+func (r *requests) cutOff(request *http.Request, made int64) error {
+	r.troubled(false)
+	if request.Method == http.MethodPost && r.method.dropped() {
+		return errors.New("the CDN drops a connection at its first POST")
+	}
+	r.limits.usedUp(made)
+	return fmt.Errorf("%w, after %d", carrier.ErrUsedUp, made)
 }
 
 func (r *requests) get(ctx context.Context, number uint64, again bool) download {

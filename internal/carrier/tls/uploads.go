@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -25,8 +24,7 @@ type uploads struct {
 	limits  *uploadLimits
 	number  uint64 // of the next POST, by which the relay puts them in order
 	batches chan []byte
-	// posted says that a POST has passed, and byGet that a GET has in place of one.
-	posted, byGet atomic.Bool
+	method  *uploadMethod
 }
 
 func (r *requests) write(messages []byte, _ int) error {
@@ -49,10 +47,7 @@ func (r *requests) upload() {
 				return
 			}
 		}
-		size := r.limits.bodySize()
-		if !r.posted.Load() {
-			size = min(size, maxInAddress)
-		}
+		size := min(r.limits.bodySize(), r.method.bodySize())
 		waiting = r.gather(waiting, size)
 		n := wholeMessages(waiting, size)
 		r.post(waiting[:n])
@@ -99,24 +94,21 @@ func (r *requests) post(body []byte) {
 	<-written
 }
 
-// deliver returns the status of an upload, or 0 if it has none. Until a POST has passed, one that a
-// CDN refuses is tried again as a GET, which all later ones are if that passes.
+// deliver returns the status of an upload, or 0 if it has none. A POST that a CDN refuses may be tried again as a GET.
 func (r *requests) deliver(ctx context.Context, number uint64, body []byte) (status int) {
-	fits := len(body) <= maxInAddress
-	if r.byGet.Load() && fits {
-		return r.send(ctx, http.MethodGet, number, body)
-	}
-	switch status = r.send(ctx, http.MethodPost, number, body); status {
-	case http.StatusNoContent:
-		r.posted.Store(true)
-	case 0, http.StatusNotFound, http.StatusTooManyRequests, http.StatusServiceUnavailable:
-	default:
+	if !r.method.byGet(len(body)) {
+		status = r.send(ctx, http.MethodPost, number, body)
 		hasWebSockets := r.optional.IsValid() // which are better
-		if fits && !hasWebSockets && !r.posted.Load() && r.send(r.ctx, http.MethodGet, number, body) == http.StatusNoContent {
-			r.byGet.Store(true)
-			return http.StatusNoContent
+		if status == http.StatusNoContent {
+			r.method.posted(len(body))
+			return status
+		} else if hasWebSockets || !r.method.turnToGet(status, len(body)) {
+			return status
 		}
+		ctx = r.ctx
 	}
+	status = r.send(ctx, http.MethodGet, number, body)
+	r.method.got(status)
 	return status
 }
 
