@@ -57,7 +57,10 @@ func Listen(addr netip.AddrPort, zone string, ask func(question []byte) (answer 
 		return nil, err
 	}
 	s := &Server{zone: zone, ask: ask, waiting: make(chan struct{}, maxWaiting), began: time.Now()}
-	s.servers = [2]*dns.Server{{PacketConn: udp, UDPSize: maxUDP}, {Listener: netutil.LimitListener(tcp, maxConnections)}}
+	s.servers = [2]*dns.Server{
+		{PacketConn: udp, UDPSize: maxUDP, DecorateReader: func(r dns.Reader) dns.Reader { return plainQueries{r} }},
+		{Listener: netutil.LimitListener(tcp, maxConnections)},
+	}
 	for _, server := range s.servers {
 		started := make(chan struct{})
 		server.Handler, server.NotifyStartedFunc = dns.HandlerFunc(s.serve), sync.OnceFunc(func() { close(started) })
@@ -68,6 +71,20 @@ func Listen(addr netip.AddrPort, zone string, ask func(question []byte) (answer 
 		<-started
 	}
 	return s, nil
+}
+
+// plainQueries drops each datagram that would grow if it were written out again, as one does whose
+// name is compressed or whose question is cut short. A reply repeats the question, and no resolver sends such a one.
+type plainQueries struct{ dns.Reader }
+
+func (r plainQueries) ReadUDP(conn *net.UDPConn, timeout time.Duration) ([]byte, *dns.SessionUDP, error) {
+	for {
+		raw, session, err := r.Reader.ReadUDP(conn, timeout)
+		var query dns.Msg
+		if err != nil || query.Unpack(raw) == nil && query.Len() <= len(raw) {
+			return raw, session, err
+		}
+	}
 }
 
 // Addr returns where the server listens.

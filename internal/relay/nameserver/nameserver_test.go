@@ -120,3 +120,25 @@ func TestThePortsAreFreeOnceTheServerIsClosed(t *testing.T) {
 	s.Close()
 	testkit.Must(Listen(s.Addr(), longestZone, exit)).Close()
 }
+
+func TestAQueryThatWouldGrowInItsReplyGetsNone(t *testing.T) {
+	header := "\x00\x07\x00\x00\x00\x01\x00\x00\x00\x00\x00\x00"
+	long := "\x3f" + strings.Repeat("x", 63)
+	for name, raw := range map[string]string{
+		"a name that points into the header": header + "\xc0\x01\x00\x10\x00\x01",
+		"a name that points at a later one":  header + "\xc0\x12\x00\x10\x00\x01" + long + "\xc0\x01",
+		"a question with no type":            header + long + "\x00",
+	} {
+		s := start(t)
+		conn := testkit.Must(net.Dial("udp", s.Addr().String()))
+		defer conn.Close()
+		testkit.Must(conn.Write([]byte(raw)))
+		testkit.Check(t, conn.SetDeadline(time.Now().Add(100*time.Millisecond)))
+		if n, err := conn.Read(make([]byte, maxUDP)); err == nil && n > len(raw) {
+			t.Errorf("%s: %d bytes for %d", name, n, len(raw))
+		}
+		if reply, _ := exchange(t, s, "udp", queryFor(longestZone, dns.TypeSOA)); reply.Rcode != dns.RcodeSuccess {
+			t.Errorf("after %s:\n%v", name, reply)
+		}
+	}
+}
