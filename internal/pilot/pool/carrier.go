@@ -221,6 +221,7 @@ func (p *Pool) Ended(now Time, c *Carrier, err error) {
 	case errors.Is(err, carrier.ErrUsedUp) && now > c.Dialled+dial.Window/(dial.Limit-1):
 		c.Judged = true // a relay whose connections are shorter must rest, or it would take every dial
 	case c.Unfit != "":
+	case now < p.askedAgainBy(c): // its relay, or a NAT, has forgotten it in the outage
 	case errors.Is(err, carrier.ErrRefused), p.othersWork(now, c), errors.Is(err, carrier.ErrCertificate) && p.Any((*Carrier).Alive):
 		// While no relay answers, a wrong certificate may be a captive portal's.
 		p.blame(now, c, dial.Unreachable)

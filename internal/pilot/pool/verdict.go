@@ -58,13 +58,27 @@ func (p *Pool) judge(now Time, c *Carrier) {
 	case !p.othersWork(now, c):
 	case p.cutShort(c) && !c.Kind.Ordered() && (p.AllFreeze || c.filled > c.Heard-minGap):
 		p.blame(now, c, dial.Froze)
-	case (c.ignored >= p.tries() || c.Kind.Ordered()) && p.due(now, c.Changed+p.patience(c)+p.slowTrip):
+	case p.askedAgainBy(c) > c.Changed+keepFailed:
+		if p.due(now, c.Changed+keepFailed) {
+			p.Close(now, c, "silent")
+		}
+	case (c.ignored >= p.tries() || c.Kind.Ordered()) && p.due(now, max(c.Changed+p.patience(c), p.askedAgainBy(c))+p.slowTrip):
 		if c.Validated || c.bytes < leastAllowance && c.Heard > c.Dialled+carrier.DialTimeout {
 			p.blame(now, c, dial.Unreachable)
 		} else {
 			p.blame(now, c, dial.Froze)
 		}
 	}
+}
+
+// askedAgainBy returns when TCP has surely resent on c since the last outage, or 0 if c did not sit through one.
+// TCP doubles its wait each time, so after an outage it can stay silent for as long again.
+func (p *Pool) askedAgainBy(c *Carrier) Time {
+	ended := p.uplink.Ended()
+	if !c.Kind.Ordered() || c.State != Failed || ended <= c.Changed {
+		return 0
+	}
+	return ended + (ended - c.Changed) + failAfter
 }
 
 // patience is how long a failed carrier may yet be healthy. At heavy loss TCP
