@@ -13,9 +13,10 @@ import (
 const QueryCopies = 4
 
 // mayAskByDNS reports whether the operator has named a zone, and the user allows its use.
+// An account that the exits no longer serve would get no advice, and would not learn that the zone is withdrawn.
 func (p *Pilot) mayAskByDNS() bool {
 	_, named := p.dir.Pass()
-	return named && !p.noDNSAdvice
+	return named && !p.noDNSAdvice && p.sessions.Stopped() != report.Revoked
 }
 
 // question returns a new one about the network on which the client was last seen. It is nil if the pass is unusable.

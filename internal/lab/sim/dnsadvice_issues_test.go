@@ -54,9 +54,7 @@ func TestAnAccountThatIsRefusedStopsAsking(t *testing.T) {
 		r.Run(minute)
 		r.cutShort(r.run)
 	}))
-	if queries > 1 {
+	if queries > 0 {
 		t.Errorf("%d queries in a minute", queries)
-	} else if queries > 0 {
-		testkit.KnownFailure(t, "a client whose account is refused never learns that the zone is withdrawn", "it asked")
 	}
 }
