@@ -2,7 +2,7 @@
 
 **Found by** a run of `lab chaos --clients 2 --hop-users 6 --relays 12` at 10% loss before release 0.5 (seed 95130, 450 s). Two users fetched nothing in the 130 s after the last fault, and kept abandoning and reviving their carriers.
 
-**Finding it again.** That seed held for its whole length, and so did a run with the hop on tls alone. The report had guessed at an overload, so we narrowed the hop's line. This fails in the same words, with release 0.5 too:
+**Finding it again.** That seed held for its whole length, once before the fixes with a quarter of the flows freezing and once after them with none. So did a run with the hop on tls alone. The report had guessed at an overload, so we narrowed the hop's line. This fails in the same words, with release 0.5 too:
 
     sudo larchway lab chaos --clients 2 --hop-users 6 --relays 12 --seed 95130 --for 120s --faults flows \
         --profile tcp-only,loss=10%,rate-up=400k,rate-down=1500k
