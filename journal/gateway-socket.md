@@ -32,4 +32,4 @@ These are four runs of `BenchmarkGateway` in turn, on three cores of a busy mach
 | The gateway's cores | 0.40 | 0.35 | 0.33 | 0.34 |
 | Its peak memory, MB | 186 | 211 | 162 | 153 |
 
-Video segments were slower in both runs after the change. The cause was not traced, and two runs do not rule out the machine's load.
+Video segments were slower in both runs after the change. A third run after it had a median segment of 424 ms, a fetch p99 of 242 ms and 0.39 cores, so the machine's load is the likelier cause. The third run before it was cut off with no result.
