@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -45,5 +46,37 @@ func TestAnAddressIsFetchedByTheSecondUplink(t *testing.T) {
 	defer server.Close()
 	if _, err := FetchInvite(t.Context(), Config{Invite: server.URL + "/" + someTicket.String()}); !errors.As(err, new(fleet.LapseError)) {
 		t.Error(err)
+	}
+}
+
+// The client reads the system's files, so the test runs again with mounts of its own. It sends no query.
+func TestAFetchAsksOnlyTheResolverThatTheUserChose(t *testing.T) {
+	t.Parallel()
+	const variable = "LARCHWAY_TEST_HAS_OWN_FILES"
+	if os.Getenv(variable) == "" {
+		child := exec.Command("sh", "-ec", `echo nameserver 127.0.0.53 >"$0"; mount --bind "$0" /etc/resolv.conf; mount -t tmpfs none /run
+			mkdir -p /run/systemd/resolve; cp "$0" /run/systemd/resolve/stub-resolv.conf
+			echo nameserver 192.0.2.1 >/run/systemd/resolve/resolv.conf; exec "$@"`, t.TempDir()+"/resolv.conf", os.Args[0], "-test.run=^"+t.Name()+"$")
+		child.Env, child.SysProcAttr = append(os.Environ(), variable+"=1"), &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS}
+		if out, err := child.CombinedOutput(); errors.Is(err, os.ErrPermission) {
+			t.Skip(err)
+		} else if err != nil {
+			t.Errorf("%v: %s", err, out)
+		}
+		return
+	}
+	const script = `#!/bin/sh
+case $1 in
+dns) printf 'Global: 127.0.0.1:5353\nLink 2 (eth0): 192.0.2.1\n';;
+domain) printf 'Global: %s\nLink 2 (eth0): lan\n';;
+dnsovertls) printf 'Global: %s\nLink 2 (eth0): no\n';;
+esac`
+	folder := t.TempDir()
+	testkit.Check(t, os.Setenv("PATH", folder))
+	for _, c := range []struct{ domain, overTLS, want string }{{"", "no", "192.0.2.1:53"}, {"~.", "no", "127.0.0.1:5353"}, {"", "yes", "127.0.0.53:53"}} {
+		testkit.Check(t, os.WriteFile(folder+"/resolvectl", fmt.Appendf(nil, script, c.domain, c.overTLS), 0o700))
+		if servers, _ := new(addressFetch).nameServers(); len(servers) != 1 || servers[0].String() != c.want {
+			t.Errorf("%+v: it asks %v", c, servers)
+		}
 	}
 }

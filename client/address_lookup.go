@@ -51,7 +51,7 @@ func (f *addressFetch) answersFor(ctx context.Context, host string) iter.Seq2[[]
 			yield(ips, nil)
 			return
 		}
-		servers, forwarder := f.uplinks.NameServers()
+		servers, forwarder := f.nameServers()
 		if len(servers) == 0 {
 			yield(nil, errors.New("this device has no name server"))
 		}
@@ -69,6 +69,18 @@ func (f *addressFetch) answersFor(ctx context.Context, host string) iter.Seq2[[]
 			}
 		}
 	}
+}
+
+// nameServers leaves out those from which the user has systemd-resolved keep names.
+func (f *addressFetch) nameServers() (servers []netip.AddrPort, forwarder netip.AddrPort) {
+	servers, forwarder = f.uplinks.NameServers()
+	if !forwarder.IsValid() {
+		return servers, forwarder
+	}
+	if chosen := dnsstub.ResolvedChoice(); len(chosen) > 0 {
+		return chosen, forwarder
+	}
+	return servers, forwarder
 }
 
 // anyIPv6 is an address for documentation, which only a default route leads to. Nothing is sent there.

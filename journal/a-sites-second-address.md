@@ -17,7 +17,10 @@ With both, 4 of 4 connections reached the second address, behind a first that re
 An empty connection would use up a port that listens for just one, as FTP's do. So there is none to an address that is in use or has answered in the last ten minutes, nor to a site with one address.
 There is none in an outage either, so that connections still wait through it.
 
+The exit may not know the addresses that another resolver gave, so those get the empty connection on the web's ports too. See [the bug](bugs/the-exit-overruled-a-chosen-resolver.md).
+
 **Cost.** On other ports than the web's, the first connection to such an address waits one more round trip, and its server sees an empty connection before it.
 A protocol in which the server speaks first waits 0.5 s on ports 80 and 443 of such an address.
 
 **What remains.** The client does not see the addresses that a program gets by encrypted DNS. On the web's ports, its first connection to a dead one is reset, and the later ones are tried first. On other ports each is reset.
+The empty connection still uses up a port that listens for just one, if it is the first to a host with several addresses. Only a signal from the exit that it has connected would avoid that.

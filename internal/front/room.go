@@ -3,6 +3,7 @@ package front
 import (
 	"context"
 	"errors"
+	"math"
 	"syscall"
 
 	"larchway.example/larchway/client"
@@ -53,6 +54,9 @@ func SpareDescriptors(_, _ string, raw syscall.RawConn) error {
 func LeavesForOthers(raw syscall.RawConn, descriptors uint64) bool {
 	return leaves(raw, ownDescriptors+spareConns+descriptors)
 }
+
+// Descriptors returns how many the process may have open.
+func Descriptors() int { return int(min(descriptorsAbove(0), math.MaxInt32-1) + 1) }
 
 func leaves(raw syscall.RawConn, descriptors uint64) (ok bool) {
 	_ = raw.Control(func(fd uintptr) { ok = descriptorsAbove(fd) >= descriptors })

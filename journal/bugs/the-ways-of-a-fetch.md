@@ -10,7 +10,7 @@
 | `resolved-fetch-breaks-dial-limit` | The client counted one flow for a query to systemd-resolved, which opened 12 in a minute to servers that were silent. | It asks the servers behind that, as advice by DNS does. It asks systemd-resolved last, and only if one of those has answered, since a user who encrypts look-ups may get a true answer only there. |
 | `windows-quit-waits-for-fetch` | The fetch held the app's lock for up to 29 s. | A quit, a disconnect or another link ends it. |
 
-**Cost.** On a machine whose systemd-resolved encrypts look-ups, the address's name is first asked in the clear. The fetch's own TLS hello has it too. Where port 53 is dropped and only the encrypted resolver works, that machine needs the long link.
+**Cost.** At first this passed over an encrypted resolver too; see [a fetch and a chosen resolver](a-fetch-and-a-chosen-resolver.md).
 The client cannot count the flows of another forwarder, such as dnsmasq.
 
 **Tests.** `TestAnotherNameServerIsAskedIfTheFirstLies`, `TestTheClientsOwnLookUpsPassOverSystemdResolved`, `TestAnAddressIsFetchedByTheSecondUplink`, `TestNeitherAQuitNorADisconnectWaitsForAFetch`. No test runs the app's Java.

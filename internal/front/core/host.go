@@ -57,6 +57,8 @@ func (h loneHost) IsOfTheNetwork(addr netip.Addr) bool {
 	return slices.ContainsFunc(h.Resolver().Servers, func(s netip.AddrPort) bool { return s.Addr() == addr })
 }
 
+func (loneHost) Providers() []netip.AddrPort { return nil }
+
 // Upstreams also serves the standard library, which asks loopback where there is no resolv.conf.
 func (h loneHost) Upstreams(string) []netip.AddrPort {
 	return slices.DeleteFunc(slices.Clone(h.Resolver().Servers), func(s netip.AddrPort) bool { return h.IsOwn(s.Addr()) })

@@ -27,8 +27,8 @@ import (
 // A connection through the tunnel is accepted before the exit has connected, which saves a round trip. But a
 // program that has several addresses for a site tries the next only if the first does not accept.
 //
-// A request on the web names its site, so the exit is given that name and tries the addresses itself. For any other
-// protocol an empty connection first shows that the address answers. See journal/a-sites-second-address.md.
+// A request on the web names its site, so if the addresses are the exit's own it is given that name and tries them
+// itself. Otherwise an empty connection first shows that the address answers. See journal/a-sites-second-address.md.
 
 const (
 	httpPort = 80
@@ -55,7 +55,7 @@ type verdicts struct {
 	failed   recent.Map[netip.AddrPort, time.Time]
 }
 
-// needsTrial reports whether a program is to be told truly if dst accepts. On the web, that is only once it
+// needsTrial reports whether a program is to be told truly if dst accepts. On the web, it also is once dst
 // has not: the program may have had its addresses by encrypted DNS.
 func (s *Server) needsTrial(dst netip.AddrPort) bool {
 	v := &s.verdicts
@@ -63,7 +63,9 @@ func (s *Server) needsTrial(dst netip.AddrPort) bool {
 	defer v.mu.Unlock()
 	if isWeb(dst) {
 		failed, _ := v.failed.Get(dst)
-		return time.Since(failed) < verdictLasts
+		if hasFailed := time.Since(failed) < verdictLasts; hasFailed || !s.Names.HasForeignSiblings(dst.Addr()) {
+			return hasFailed
+		}
 	}
 	answered, _ := v.answered.Get(dst.Addr())
 	return v.open[dst.Addr()] == 0 && time.Since(answered) >= verdictLasts && s.Names.HasSiblings(dst.Addr())

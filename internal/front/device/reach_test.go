@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/net/dns/dnsmessage"
+
 	"larchway.example/larchway/client"
 	"larchway.example/larchway/internal/base/dest"
 	"larchway.example/larchway/internal/base/testkit"
@@ -113,5 +115,44 @@ func TestTheFirstConnectionToADeadAddressThatCameByEncryptedDNSIsRefused(t *test
 	if c, err := h.Dial("tcp", net.JoinHostPort(deadAddr.String(), "443")); err == nil {
 		c.Close()
 		t.Error("it was accepted")
+	}
+}
+
+func TestASiteIsReachedAtTheAddressesThatAnotherResolverGave(t *testing.T) {
+	h, exit := startWithTwoAddresses(t)
+	testkit.Must(h.LookupHost("site.test")) // the exit has answered earlier
+	var reply dnsmessage.Message
+	testkit.Check(t, reply.Unpack(query(t, "site.test.", dnsmessage.TypeA)))
+	reply.Response = true
+	for _, addr := range []netip.Addr{deadAddr, liveAddr} {
+		head := dnsmessage.ResourceHeader{Name: reply.Questions[0].Name, Class: dnsmessage.ClassINET}
+		reply.Answers = append(reply.Answers, dnsmessage.Resource{Header: head, Body: &dnsmessage.AResource{A: addr.As4()}})
+	}
+	h.server.Names.Vet(testkit.Must(reply.Pack()))
+
+	if c, err := h.Dial("tcp", net.JoinHostPort(deadAddr.String(), "80")); err == nil {
+		c.Close()
+		t.Error("the address that is down was accepted")
+	}
+	const request = "GET / HTTP/1.1\r\nHost: site.test\r\n\r\n"
+	c := h.dial(t, "tcp", liveAddr.String(), httpPort)
+	ft.Send(t, c, request)
+	ft.Expect(t, c, request)
+	for len(exit.dials) > 0 {
+		if to := <-exit.dials; to.Name != "" {
+			t.Errorf("the exit's resolver was left to find %v", to)
+		}
+	}
+}
+
+func TestAPortThatListensForOneConnectionGetsThePrograms(t *testing.T) {
+	testkit.KnownIssue(t, `^the server got 2 connections$`, "with --tun, an empty connection uses up a port that listens for just one, if its host has several addresses")
+	h, exit := startWithTwoAddresses(t)
+	testkit.Must(h.LookupHost("site.test"))
+	c := h.dial(t, "tcp", liveAddr.String(), 5000)
+	ft.Send(t, c, "hello")
+	ft.Expect(t, c, "hello")
+	if n := len(exit.dials); n != 1 {
+		t.Errorf("the server got %d connections", n)
 	}
 }

@@ -182,9 +182,9 @@ func (s *Server) holdingsOf(key flowKey) *holdings {
 }
 
 func (s *Server) makeRoomLocked(key flowKey) {
-	held, most := s.holdingsOf(key), maxLocalFlows
-	if key.isLookUp() || s.Remote {
-		most = maxFlows
+	held, most := s.holdingsOf(key), maxFlows
+	if !key.isLookUp() && !s.Remote {
+		most = min(maxLocalFlows, max(front.Descriptors()/2, maxFlows)) // a direct one keeps a descriptor for minutes after its program has gone
 	}
 	if held.count < most {
 		return

@@ -38,11 +38,21 @@ func (r *Resolver) Servers() (servers []netip.AddrPort) {
 	for _, server := range r.settings().Servers {
 		behind := []netip.AddrPort{server}
 		if r.Bypass.IsOwn(server.Addr()) && len(r.Bypass.Upstreams("")) > 0 {
-			behind = r.Bypass.Upstreams("")
+			behind = slices.Concat(r.pastTheMachine(), r.Bypass.Upstreams(""))
 		}
 		servers = append(servers, behind...)
 	}
 	return servers
+}
+
+// pastTheMachine returns the provider's servers if the machine's forwarder sends all names to another on the
+// machine. That one may encrypt them, and so need the very tunnel for which the client is asking.
+func (r *Resolver) pastTheMachine() []netip.AddrPort {
+	upstreams := r.Bypass.Upstreams("")
+	if len(upstreams) == 0 || slices.ContainsFunc(upstreams, func(server netip.AddrPort) bool { return !r.Bypass.IsOwn(server.Addr()) }) {
+		return nil
+	}
+	return r.Bypass.Providers()
 }
 
 // DialServer is for the client's own look-ups, such as that of a NAT64 prefix. It dials the server behind any
@@ -54,6 +64,9 @@ func (r *Resolver) DialServer(ctx context.Context, network, address string) (net
 	}
 	s := search{Resolver: r, name: "example.com", timeout: r.settings().Timeout, passedOn: true}
 	s.pastOwn = slices.Contains(r.Bypass.Upstreams(""), server)
+	if providers := r.pastTheMachine(); len(providers) > 0 && r.Bypass.IsOwn(server.Addr()) && !s.pastOwn {
+		server = providers[0]
+	}
 	s.ask = func(_ context.Context, server netip.AddrPort) result { return result{server: server} }
 	found := s.through(ctx, server, maxForwarders)
 	if found.err != nil {

@@ -20,13 +20,14 @@ import (
 )
 
 // A machine has its forwarders at 127.0.0.1, its guests' at 127.0.0.2, and real servers at 127.0.0.3.
-type machine struct{ upstreams []netip.AddrPort }
+type machine struct{ upstreams, providers []netip.AddrPort }
 
 func (*machine) Exempt(string, string, syscall.RawConn) error { return nil }
 func (*machine) IsOwn(addr netip.Addr) bool                   { return addr.String() == own }
 func (*machine) IsGuest(addr netip.Addr) bool                 { return addr.String() == guest }
 func (*machine) IsOfTheNetwork(addr netip.Addr) bool          { return addr.String() == "2001:db8::1" }
 func (m *machine) Upstreams(string) []netip.AddrPort          { return m.upstreams }
+func (m *machine) Providers() []netip.AddrPort                { return m.providers }
 func (*machine) Meant(seen netip.AddrPort) netip.AddrPort     { return seen }
 
 func (*machine) Sender(_ string, src, _ netip.AddrPort) netip.Addr { return src.Addr() }
@@ -129,6 +130,22 @@ func TestAForwardersUpstreamIsFoundByAProbeAlone(t *testing.T) {
 	conn := testkit.Must(c.DialServer(t.Context(), "udp", c.settings().Servers[0].String()))
 	if conn.Close(); conn.RemoteAddr().String() != public.String() {
 		t.Errorf("the client's own query goes to %v", conn.RemoteAddr())
+	}
+}
+
+func TestTheClientsOwnLookUpsDoNotWaitForAForwarderThatNeedsTheTunnel(t *testing.T) {
+	silent := func([]byte) []byte { return nil }
+	stub, encrypting, provider := serve(t, own, silent), serve(t, own, silent), serve(t, outside, silent)
+	r := &Resolver{
+		Bypass:   &machine{upstreams: []netip.AddrPort{encrypting}, providers: []netip.AddrPort{provider}},
+		Settings: func() dnsstub.Settings { return dnsstub.Settings{Servers: []netip.AddrPort{stub}} },
+	}
+	if servers := r.Servers(); !slices.Equal(servers, []netip.AddrPort{provider, encrypting}) {
+		t.Errorf("a fetch asks %v", servers)
+	}
+	conn := testkit.Must(r.DialServer(t.Context(), "udp", stub.String()))
+	if conn.Close(); conn.RemoteAddr().String() != provider.String() {
+		t.Errorf("the query for a NAT64 prefix goes to %v", conn.RemoteAddr())
 	}
 }
 

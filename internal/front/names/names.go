@@ -85,6 +85,8 @@ type Bypass interface {
 	IsOfTheNetwork(netip.Addr) bool
 	// Upstreams returns the servers that the machine's own forwarder would ask for a name, if it tells.
 	Upstreams(name string) []netip.AddrPort
+	// Providers returns the servers on other hosts that this forwarder knows, even if it would ask none of them.
+	Providers() []netip.AddrPort
 	// Meant returns the server that a query was meant for, given the one that the device saw it sent to.
 	Meant(seen netip.AddrPort) netip.AddrPort
 	// Sender returns the guest that sent a packet, whose source the machine's NAT may have changed.

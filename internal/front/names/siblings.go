@@ -14,19 +14,22 @@ const keptSiblings = 2048
 // the next of those only if its connection does not open, and the device opens one without asking the exit.
 type siblings struct {
 	mu     sync.Mutex
-	byName recent.Map[string, []netip.Addr]
-	addrs  recent.Map[netip.Addr, struct{}]
+	byName recent.Map[string, []netip.Addr] // only the exit's answers
+	addrs  recent.Map[netip.Addr, bool]     // whether another resolver has given each
 }
 
-func (s *siblings) note(name string, addrs []netip.Addr) {
+// note takes an answer of the exit's resolver, or of another. The exit may know other addresses than the latter, or none.
+func (s *siblings) note(name string, addrs []netip.Addr, byAnother bool) {
 	if len(addrs) < 2 {
 		return
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.byName.Put(name, addrs, keptSiblings)
+	if !byAnother {
+		s.byName.Put(name, addrs, keptSiblings)
+	}
 	for _, addr := range addrs {
-		s.addrs.Put(addr, struct{}{}, 4*keptSiblings)
+		s.addrs.Put(addr, byAnother, 4*keptSiblings)
 	}
 }
 
@@ -38,7 +41,15 @@ func (r *Resolver) HasSiblings(addr netip.Addr) bool {
 	return has
 }
 
-// IsOneOf is HasSiblings for one name.
+// HasForeignSiblings is HasSiblings for the answers of other resolvers than the exit's.
+func (r *Resolver) HasForeignSiblings(addr netip.Addr) bool {
+	r.siblings.mu.Lock()
+	defer r.siblings.mu.Unlock()
+	byAnother, _ := r.siblings.addrs.Get(addr)
+	return byAnother
+}
+
+// IsOneOf reports whether the exit's resolver has given an address as one of several for a name.
 func (r *Resolver) IsOneOf(addr netip.Addr, name string) bool {
 	r.siblings.mu.Lock()
 	defer r.siblings.mu.Unlock()

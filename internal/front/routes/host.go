@@ -52,6 +52,11 @@ func (h *Host) Upstreams(name string) []netip.AddrPort {
 	return h.scopes.For(name)
 }
 
+// Providers returns the servers on other hosts that systemd-resolved lists.
+func (*Host) Providers() []netip.AddrPort {
+	return slices.DeleteFunc(dnsstub.ReadFile(resolvedUplinks).Servers, func(server netip.AddrPort) bool { return server == deviceResolver || IsOwn(server.Addr()) })
+}
+
 // IsOfTheNetwork reports whether an address is on one of the machine's links, or is a resolver of the system's or of systemd-resolved's.
 func (*Host) IsOfTheNetwork(addr netip.Addr) bool {
 	return slices.ContainsFunc(OwnSubnets(), func(p netip.Prefix) bool { return p.Contains(addr) }) || isNameServer(addr) ||

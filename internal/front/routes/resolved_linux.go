@@ -1,14 +1,11 @@
 package routes
 
 import (
-	"context"
 	"fmt"
 	"net"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"larchway.example/larchway/internal/sys/dnsstub"
@@ -49,22 +46,12 @@ func (r *resolvedSteering) steer() error {
 	}
 	// The device would inherit the machine's demands, and has no certificate or signatures.
 	for _, args := range [][]string{{"dnsovertls", Device, "no"}, {"dnssec", Device, "no"}, {"dns", Device, deviceResolver.Addr().String()}, domains, {"flush-caches"}} {
-		if _, err := resolvectl(args...); err != nil {
+		if _, err := dnsstub.Resolvectl(args...); err != nil {
 			return fmt.Errorf("systemd-resolved could look nothing up, since %w", err)
 		}
 	}
 	r.told = domains
 	return nil
-}
-
-func resolvectl(args ...string) (string, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
-	defer cancel()
-	out, err := exec.CommandContext(ctx, "resolvectl", args...).CombinedOutput()
-	if err != nil {
-		return "", fmt.Errorf("resolvectl %s failed: %w: %s", args[0], err, strings.TrimSpace(string(out)))
-	}
-	return string(out), nil
 }
 
 // resolvedIsUsed reports whether it runs, or programs are sent to it. Its files

@@ -13,6 +13,8 @@ import (
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
 	"golang.org/x/sys/unix"
+
+	"larchway.example/larchway/internal/sys/dnsstub"
 )
 
 // systemd-resolved sends a name to every resolver that claims all names with "~.", and takes the first address. No
@@ -37,7 +39,7 @@ func (r *resolvedSteering) currentRivals() rivals {
 	if file.ModTime().Equal(r.fileAt) && time.Since(r.askedAt) < rivalsLast {
 		return r.rivals
 	}
-	found := rivals{claimedScopes(byLink("dns"), byLink("domain"))[""], folder.Sys().(*syscall.Stat_t).Uid}
+	found := rivals{claimedScopes(dnsstub.ResolvedByLink("dns"), dnsstub.ResolvedByLink("domain"))[""], folder.Sys().(*syscall.Stat_t).Uid}
 	if !slices.Equal(found.servers, r.rivals.servers) {
 		r.told = nil
 	}

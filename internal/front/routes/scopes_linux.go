@@ -17,7 +17,7 @@ func ReadScopes() Scopes {
 	if !resolvedIsUsed() {
 		return nil
 	}
-	servers, domains := byLink("dns"), byLink("domain")
+	servers, domains := dnsstub.ResolvedByLink("dns"), dnsstub.ResolvedByLink("domain")
 	scopes := claimedScopes(servers, domains)
 	if len(scopes[""]) == 0 { // nobody has claimed all names with "~."
 		for _, server := range dnsstub.ReadFile(resolvedUplinks).Servers {
@@ -29,7 +29,7 @@ func ReadScopes() Scopes {
 			}
 		}
 	}
-	status, _ := resolvectl("status")
+	status, _ := dnsstub.Resolvectl("status")
 	inUse := Scopes{}
 	for _, match := range currentLine.FindAllStringSubmatch(status, -1) {
 		inUse.add("", "", match[1:])
@@ -62,29 +62,9 @@ var (
 // add takes servers as resolvectl writes them, such as 192.0.2.1:5353#name.
 func (s Scopes) add(domain, link string, servers []string) {
 	for _, word := range servers {
-		word, _, _ = strings.Cut(word, "#")
-		server, err := netip.ParseAddrPort(word)
-		if ip, bare := netip.ParseAddr(word); bare == nil {
-			server, err = netip.AddrPortFrom(ip, dnsPort), nil
-		}
-		if ip := server.Addr(); link != "" && ip.IsLinkLocalUnicast() {
-			server = netip.AddrPortFrom(ip.WithZone(link), server.Port())
-		}
+		server, err := dnsstub.ParseResolvedServer(link, word)
 		if err == nil && server != deviceResolver && server.Addr() != dnsstub.ResolvedStub && !slices.Contains(s[domain], server) {
 			s[domain] = append(s[domain], server)
 		}
 	}
-}
-
-// linkLine matches "Global: ..." and "Link 2 (eth0): ...", with the indented lines that go on from it.
-var linkLine = regexp.MustCompile(`(?m)^(?:Global|Link \d+ \((.*)\)):(.*(?:\n .*)*)`)
-
-// byLink returns the words of a setting by interface. The global ones have no name.
-func byLink(setting string) map[string][]string {
-	out, _ := resolvectl(setting) // steering has reported a failure
-	words := map[string][]string{}
-	for _, match := range linkLine.FindAllStringSubmatch(out, -1) {
-		words[match[1]] = strings.Fields(match[2])
-	}
-	return words
 }
