@@ -10,6 +10,17 @@ The rule is a sequential test between 0.5% and 3%. A hole adds 70 to the evidenc
 By that arithmetic it begins after about 300 segments at 3% loss, 60 at 10% and 25 at 30%. In 200,000 random segments it was never on at 0.5%, and on for over 98% of them at 3%.
 Until then the relay only has the kernel undo its cuts, which acknowledges nothing unseen.
 
+That rule alone lost at 30%, where I had expected 25 segments to take a moment. The kernel's window has collapsed by then, and skipping began 2 to 8 s after the request.
+So it is also enough if a tenth of the recent segments were lost in either direction, with at least two holes or three resends. A young carrier at 0.5% loss meets that by chance about once in 200, and then skips for a few hundred segments.
+
+These are runs of 15 to 20 s from a phone's start, on a busy machine. Uploads are single runs.
+
+| | 30% loss: fetch p99 in s, for each run | Upload at 10%, Mbit/s | At 3% | At 0.5% | 0.5%: stretches with a hole acknowledged |
+|---|---|---|---|---|---|
+| Before | 0.6, 0.7, 0.8, 1.2, 1.3, 1.4, 1.5, 1.5, 1.8, 2.6 | 3.77 | 3.99 | 4.28 | 7 of 11 |
+| The sequential test alone | 1.0, 1.3, 1.5, 3.1, 3.3, 3.9, 5.5 | 3.49 | 3.96 | 4.01 | 0 of 14 |
+| With the rule for heavy loss | 0.6, 0.9, 0.9, 1.1, 1.2, 1.7, 2.2, 2.5, 2.6 | | | | No test or skipping began in three runs |
+
 A carrier whose sibling already skips starts with 350, but only once. Otherwise two carriers would keep vouching for each other after the loss had ended.
 
 ## When it gives up

@@ -42,7 +42,11 @@ func (c *wire) askAdvice(q *dnsadvice.Question) {
 	client, w := c.client, c.client.w
 	sealed, _ := dnsadvice.QuestionIn(q.Name, zoneName)
 	var answer []byte
+	began := w.Now
 	reply := func() {
+		if w.resolverSlow && w.Now < began+recursion+second {
+			return
+		}
 		if answer == nil {
 			answer = w.askAnExit(sealed)
 		}

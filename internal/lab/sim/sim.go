@@ -87,6 +87,8 @@ type world struct {
 	kindInIDs bool
 	// resolverDown has the provider's resolver answer no query.
 	resolverDown bool
+	// resolverSlow has it answer only a query that comes again later, as one does that drops its own slow replies.
+	resolverSlow bool
 	// copied is the highest offset of each upload that has reached a standby.
 	copied map[uploadID]uint64
 

@@ -9,9 +9,11 @@ const (
 	holeWeight = 70
 	// A link is lossy from lossyEvidence on, until none is left.
 	lossyEvidence, mostEvidence = 5 * holeWeight, 10 * holeWeight
-	// At heavy loss a kernel sends so little that this would take seconds. So it is enough if one in heavyShare of
-	// all the peer's segments, or of our own of late, was lost. It takes so many losses to show that.
-	heavyShare, heavyHoles, heavyLosses = 10, 2, 3
+	// At heavy loss a kernel sends so little that this would take seconds. So it is enough
+	// if one in heavyShare of the last heavyMemory segments or so was lost, in either direction.
+	heavyShare, heavyMemory = 10, 200
+	// It takes so many holes to show that, or so many of our own resends, which may be needless.
+	heavyHoles, heavyResends = 2, 3
 )
 
 // A lossMeter weighs the holes in what the peer sends.
@@ -21,28 +23,20 @@ type lossMeter struct {
 	evidence int
 	lossy    bool
 
-	holes, segments int // ever
-	// Of our own segments, so many were resent and so many arrived, both fading.
-	lost, arrived int
-	before        Info
+	theirs, ours recentLoss
+	before       Info // what ours has counted
 }
 
-// noteOwn takes the sender's counts.
-func (l *lossMeter) noteOwn(now time.Duration, i Info) {
-	const memory = 200
-	l.lost, l.arrived = l.lost+int(int32(i.Lost-l.before.Lost)), l.arrived+int(i.Delivered-l.before.Delivered)
-	l.before = i
-	for l.arrived > memory {
-		l.lost, l.arrived = l.lost/2, l.arrived/2
-	}
-	if l.lost >= heavyLosses && heavyShare*l.lost >= l.arrived {
-		l.assume(now)
+type recentLoss struct{ lost, arrived int }
+
+func (r *recentLoss) add(lost, arrived int) {
+	r.lost, r.arrived = r.lost+lost, r.arrived+arrived
+	for r.arrived > heavyMemory {
+		r.lost, r.arrived = r.lost/2, r.arrived/2
 	}
 }
 
-func (l *lossMeter) assume(now time.Duration) {
-	l.evidence, l.holeAt, l.lossy = max(l.evidence, lossyEvidence), now, true
-}
+func (r *recentLoss) heavy(least int) bool { return r.lost >= least && heavyShare*r.lost >= r.arrived }
 
 // note takes a segment with data, and reports whether it has gone further than all before it.
 func (l *lossMeter) note(now time.Duration, x run, mss int) bool {
@@ -53,23 +47,38 @@ func (l *lossMeter) note(now time.Duration, x run, mss int) bool {
 		l.evidence = 0
 	}
 	segments := (int(x.end-x.start) + mss - 1) / mss
-	l.evidence, l.segments = max(l.evidence-segments, 0), l.segments+segments
+	l.evidence = max(l.evidence-segments, 0)
+	l.theirs.add(0, segments)
 	if x.start > l.highest {
 		l.evidence, l.holeAt = min(l.evidence+holeWeight, mostEvidence), now
-		l.holes++
-	}
-	if l.holes >= heavyHoles && heavyShare*l.holes >= l.segments {
-		l.assume(now)
+		l.theirs.add(1, 0)
+		if l.theirs.heavy(heavyHoles) {
+			l.assume(now)
+		}
 	}
 	l.highest, l.lossy = x.end, l.evidence >= lossyEvidence || l.lossy && l.evidence > 0
 	return true
 }
 
-// Lossy reports whether the link loses enough of the peer's segments to be worth [Conn.Skip].
+// noteOurs takes the sender's counts.
+func (l *lossMeter) noteOurs(now time.Duration, i Info) {
+	lost := int(int32(i.Lost - l.before.Lost)) // it falls when a resend proves needless
+	l.ours.add(lost, int(i.Delivered-l.before.Delivered))
+	l.before = i
+	if lost > 0 && l.ours.heavy(heavyResends) {
+		l.assume(now)
+	}
+}
+
+func (l *lossMeter) assume(now time.Duration) {
+	l.evidence, l.holeAt, l.lossy = max(l.evidence, lossyEvidence), now, true
+}
+
+// Lossy reports whether the link loses enough to be worth [Conn.Skip].
 func (c *Conn) Lossy() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.m.losses.noteOwn(c.now(), c.m.info)
+	c.m.losses.noteOurs(c.now(), c.m.info)
 	return c.m.losses.lossy
 }
 

@@ -340,3 +340,16 @@ func TestOnlyALinkThatLosesMuchIsLossy(t *testing.T) {
 		}
 	}
 }
+
+func TestHeavyLossInEitherDirectionShowsWithinAFewSegments(t *testing.T) {
+	var up, down lossMeter
+	for _, i := range []int64{0, 2, 3, 4, 6} {
+		up.note(0, run{1000 * i, 1000*i + 1000}, 1400)
+	}
+	if down.noteOurs(0, Info{Delivered: 1000, Lost: 5}); down.lossy {
+		t.Error("light loss on the way down was enough")
+	}
+	if down.noteOurs(0, Info{Delivered: 1040, Lost: 25}); !up.lossy || !down.lossy {
+		t.Errorf("it shows on the way up: %t, and on the way down: %t", up.lossy, down.lossy)
+	}
+}
