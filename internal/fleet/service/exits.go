@@ -41,6 +41,7 @@ type exit struct {
 	checked time.Time // when check last called it; guarded by evening
 
 	evening atomic.Bool
+	gives   atomic.Bool  // the last exchange of differences succeeded
 	evenIn  atomic.Value // the life of the database in which that last got all that the exit had
 }
 
@@ -88,10 +89,10 @@ func (e *exit) deliverAll(ctx context.Context) {
 	}
 }
 
-// checkReach fails if fewer than half of the exits took their last call.
-func checkReach(exits []*exit) error {
-	failing, cause := faults(exits)
-	if len(exits) > 0 && !(reach{len(exits) - failing, len(exits)}).half() {
+// checkReach fails if fewer than half of the exits pass a test.
+func checkReach(exits []*exit, test func(*exit) bool) error {
+	if len(exits) > 0 && !reachOf(exits, test).half() {
+		_, cause := faults(exits)
 		return unavailable(tooFew(exits, cause))
 	}
 	return nil
@@ -111,6 +112,21 @@ func (e *exit) check(ctx context.Context) error {
 func (e *exit) answers() bool {
 	fault := e.fault.Load()
 	return fault == nil || errors.Is(*fault, directory.ErrRefused)
+}
+
+func (e *exit) tookLastCall() bool { return e.fault.Load() == nil }
+
+// isHeard reports whether the database gets what the exit is told, though that may be unable to store it.
+func (e *exit) isHeard() bool { return e.tookLastCall() || e.answers() && e.gives.Load() }
+
+func reachOf(exits []*exit, test func(*exit) bool) reach {
+	r := reach{of: len(exits)}
+	for _, e := range exits {
+		if test(e) {
+			r.have++
+		}
+	}
+	return r
 }
 
 func faults(exits []*exit) (n int, last error) {

@@ -172,10 +172,9 @@ func (s *Service) even(ctx context.Context, e *exit, life string) {
 		if err == nil && e.evenIn.Load() != life { // it may have told of more exits, which catchUp must count
 			err = s.db.During(life).View(func(tx *logdb.Tx) error { return s.readTables(tx, new(state)) })
 		}
+		e.gives.Store(err == nil)
 		if err == nil {
 			e.evenIn.Store(life)
-		}
-		if err == nil {
 			err = e.check(ctx)
 		}
 		e.note(err)

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,7 +18,7 @@ var errStalled = errors.New("its database does not answer, as when another progr
 // Fault says why the service cannot confirm a change, or is nil.
 func (s *Service) Fault() error {
 	st, _ := s.current()
-	if err := st.checkFresh(); err != nil {
+	if err := cmp.Or(st.checkFresh(), checkReach(st.exits, (*exit).tookLastCall)); err != nil {
 		return err
 	}
 	if s.seeksVote(st) {
@@ -40,7 +41,7 @@ func (st state) checkFresh() error {
 	if time.Since(st.found) > stallLimit {
 		return unavailable(errStalled)
 	}
-	return checkReach(st.exits)
+	return checkReach(st.exits, (*exit).isHeard)
 }
 
 // checkWritable finds out what a change would meet, though none may be asked for.

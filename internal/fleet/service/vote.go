@@ -92,7 +92,7 @@ func (s *Service) seekVote(ctx context.Context) {
 	var wonIn string // the life of the database that has had the vote
 	for ctx.Err() == nil {
 		st, changed := s.current()
-		mayRetry := wonIn != st.life && st.hasUseForVote() && answering(st.exits).most()
+		mayRetry := wonIn != st.life && st.hasUseForVote() && reachOf(st.exits, (*exit).answers).most()
 		if s.seeksVote(st) || mayRetry {
 			won := false
 			_, err := s.Do(Changing(ctx), func(w *Work) error {
@@ -119,14 +119,4 @@ func (s *Service) seeksVote(st state) bool {
 
 func (st state) hasUseForVote() bool {
 	return st.fault == nil && len(st.admins) > 0 && (reach{of: len(st.exits)}).canTie()
-}
-
-func answering(exits []*exit) reach {
-	r := reach{of: len(exits)}
-	for _, e := range exits {
-		if e.answers() {
-			r.have++
-		}
-	}
-	return r
 }

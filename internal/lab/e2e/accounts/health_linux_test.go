@@ -3,6 +3,7 @@ package accounts
 import (
 	"net/http"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -61,4 +62,22 @@ func TestAServiceThatStartsBesideAnExitWithAFullDiskSells(t *testing.T) {
 	r.serve(key)
 	r.ok("GET /health", nil)
 	r.await("a sale", func() bool { return r.once("POST", "/api/user", `{"username":"bo"}`) == http.StatusOK })
+}
+
+func TestAnAddressIsServedWhileTheExitsCanStoreNothing(t *testing.T) {
+	testkit.Slow(t)
+	h := newRig(t).withPages()
+	ada := h.ok("POST /api/user", shop.Fields{"username": "ada"})
+	for _, exit := range h.bed.Exits {
+		testkit.Check(t, unix.Prlimit(exit.Process.PID, unix.RLIMIT_FSIZE, &unix.Rlimit{Max: unix.RLIM_INFINITY}, nil))
+		defer exit.Kill()
+	}
+	h.await("the service to say that it can store nothing", func() bool {
+		h.once("POST", "/api/user", `{"username":"bo"}`)
+		return h.once("GET", "/health", "") == http.StatusServiceUnavailable
+	})
+	for range 10 {
+		h.shows(ada.SubscriptionURL, ada.Links[0])
+		time.Sleep(100 * time.Millisecond)
+	}
 }
