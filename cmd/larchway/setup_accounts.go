@@ -119,13 +119,22 @@ func (r *setupRun) nameService(cmd *cobra.Command, service *setup.Service) error
 		return err
 	}
 	r.service = service
-	return publishIfSigned(cmd, func(a *authority.Authority) error {
+	moves := service.Replaces != nil && *service.Replaces != service.Host
+	err := publishIfSigned(cmd, func(a *authority.Authority) error {
 		if err := service.FinishMove(a); err != nil {
 			return err
 		}
 		r.tellOfMove(cmd, service)
 		return r.server.SettleService(a, r.kitDir())
 	})
+	if err != nil || !moves {
+		return err
+	}
+	// Until it hears of the move, it gives out links that name the earlier host. After a start it answers nobody before it has caught up.
+	if err := r.server.RestartAccounts(); err != nil {
+		return err
+	}
+	return r.server.AwaitAccounts(cmd.Context())
 }
 
 // tellOfMove says what becomes of the addresses that users hold.

@@ -20,4 +20,7 @@
 Reading for the same mistakes found three more. A server behind a NAT still seemed to own its lost address, which setup had put on loopback (`TestTheServiceFollowsANATToANewAddress`).
 A name for self-signed pages on port 443 replaced the certificate that earlier links pin, so visitors who give no name are now still shown that (`TestANameForThePagesKeepsTheirEarlierAddress`). And `setup hop` ended well though its hop had not started.
 
+The fix had a bug of its own. Since the service was healthy before links named it, setup could end before the service had heard of that, and it then gave out links with the earlier host as their mirror.
+`TestWithASecondHostUsersOutliveTheOnlyServer` failed in most runs. Setup now restarts the service after a move, and `TestLinksNameANewHostOnceSetupHasEnded` checks the link.
+
 **Cost.** A run whose service cannot serve takes 45 s to fail, where it used to warn. Behind a CDN, a server with two addresses shows the pages on both, so a scan can tell that they are one machine's.

@@ -154,6 +154,12 @@ func (s *Server) StartAccounts(network fleet.PublicKey, key []byte, restart bool
 	return err
 }
 
+// RestartAccounts has the service start afresh.
+func (s *Server) RestartAccounts() error {
+	_, err := s.run(alone + "systemctl restart " + accountsUnit)
+	return err
+}
+
 // AwaitAccounts returns once the service says that it is healthy. If sshd forbids forwarding, it can only see that it listens.
 func (s *Server) AwaitAccounts(ctx context.Context) error {
 	host, port, err := net.SplitHostPort(s.APIAddr())

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/lab/testbed/bedtest"
 )
 
@@ -27,7 +28,7 @@ func (w *world) liveKeys() (names []string) {
 
 func (w *world) expectPage(address string, curlFlags ...string) {
 	w.Helper()
-	testkit.Eventually(w, "the page at "+address, func() bool { // it has a link once the service has heard that links name it
+	testkit.Eventually(w, "the page at "+address, func() bool { // the service may be starting
 		page, _, _ := w.run("curl", append([]string{"-ksS", "-m", "20", "--noproxy", "*", address}, curlFlags...)...)
 		return strings.Contains(page, "larchway://")
 	})
@@ -140,6 +141,20 @@ func TestAnInterruptedMoveToASecondServerIsFinished(t *testing.T) {
 	}
 	if _, said := w.setUp("--relay-only --port 8444 ada@" + second); !strings.Contains(said, "the relay r2 on port 8444") {
 		t.Error("it adds no relay on request")
+	}
+}
+
+func TestLinksNameANewHostOnceSetupHasEnded(t *testing.T) {
+	w := newWorld(t)
+	w.addServer(1, false)
+	w.addServer(2, false)
+	w.setUp("ada@" + first)
+	_, ticket, _ := strings.Cut(w.address(), ":8443/")
+	w.setUp("--accounts-only ada@" + second)
+	page, _ := w.must("curl", "-ksS", "--noproxy", "*", "https://"+second+"/"+ticket)
+	invite := testkit.Must(fleet.ParseInvite(regexp.MustCompile(`larchway://[^"<]+`).FindString(page)))
+	if len(invite.Mirrors) != 1 || invite.Mirrors[0].Addr.Addr().String() != second {
+		t.Error("the new host gives out a link with the mirrors", invite.Mirrors)
 	}
 }
 
