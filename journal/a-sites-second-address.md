@@ -24,3 +24,4 @@ A protocol in which the server speaks first waits 0.5 s on ports 80 and 443 of s
 
 **What remains.** The client does not see the addresses that a program gets by encrypted DNS. On the web's ports, its first connection to a dead one is reset, and the later ones are tried first. On other ports each is reset.
 The empty connection still uses up a port that listens for just one, if it is the first to a host with several addresses. Only a signal from the exit that it has connected would avoid that.
+A program that means one of a site's addresses, as a check of each server does, may get another on the web's ports: all three requests to the second of two reached the first. The empty connection would cure that, as it does for another resolver's addresses. It is not used there, since every router's first connection to most large sites would wait one more round trip.

@@ -156,3 +156,13 @@ func TestAPortThatListensForOneConnectionGetsThePrograms(t *testing.T) {
 		t.Errorf("the server got %d connections", n)
 	}
 }
+
+func TestAWebRequestReachesTheAddressThatItsProgramChose(t *testing.T) {
+	testkit.KnownIssue(t, `^it went to site.test:80$`, "with --tun and guests, a web request to one of a site's addresses may reach another")
+	h, exit := startWithTwoAddresses(t)
+	testkit.Must(h.LookupHost("site.test"))
+	ft.Send(t, h.dial(t, "tcp", liveAddr.String(), httpPort), "GET / HTTP/1.1\r\nHost: site.test\r\n\r\n")
+	if to := testkit.Receive(t, exit.dials); to.IP != liveAddr {
+		t.Errorf("it went to %v", to)
+	}
+}
