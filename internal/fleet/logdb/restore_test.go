@@ -197,6 +197,19 @@ func TestAReaderWithinACommitBeginsNoNewLife(t *testing.T) {
 	}
 }
 
+func TestAVacuumBeginsNoNewLife(t *testing.T) {
+	testkit.KnownIssue(t, "it was taken for a restore", "after a vacuum the accounts service waits for more than half of the exits")
+	db := keptOpen(t, newShop(t))
+	life := lifeAfter(t, db, 1)
+	other := testkit.Must(db.open(""))
+	defer other.Close()
+	time.Sleep(20 * time.Millisecond) // a tick of the files' clock
+	testkit.Must(other.Exec("VACUUM"))
+	if lifeAfter(t, db) != life {
+		t.Error("it was taken for a restore")
+	}
+}
+
 func TestARowThatTheDiskHasGarbledIsNotSignedAndIsMended(t *testing.T) {
 	t.Parallel()
 	file := newShop(t)

@@ -99,6 +99,22 @@ func TestOnlyOneHalfGivesOutNamesAndNeitherForgetsAKey(t *testing.T) {
 	h.bots[0].ok("POST /api/user", shop.Fields{"username": "cy"})
 }
 
+func TestARepeatAtTheOtherHalfUndoesNoLaterChange(t *testing.T) {
+	testkit.KnownIssue(t, "a repeat has made the account", "a request that is repeated at the other half of the exits is carried out again")
+	testkit.Long(t)
+	h := newHalves(t, sellAda)
+	disable := func(r *rig) { r.keyed("unpaid", "PUT /api/user/ada", shop.Fields{"status": "disabled"}) }
+	h.at(0, func(r *rig) {
+		disable(r)
+		r.keyed("paid", "PUT /api/user/ada", shop.Fields{"status": "active"})
+	})
+	h.at(1, disable)
+	h.meet()
+	if status := h.bots[0].ok("GET /api/user/ada", nil).Status; status != "active" {
+		t.Error("a repeat has made the account", status)
+	}
+}
+
 func TestTheOnlyDatabaseSellsWhicheverExitIsDown(t *testing.T) {
 	testkit.Slow(t)
 	r := newRig(t)
