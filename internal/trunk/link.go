@@ -22,6 +22,7 @@ type link struct {
 	previous *channel // the exit sends on it until it hears from current
 	offer    *offer   // the latest Hello, until a Welcome answers it
 	reported bool     // what DialConfig.Changed was last told
+	probed   bool     // its last ping asked for probes
 }
 
 // channel returns the channel to send on, or nil. The link may be nil too.
@@ -75,12 +76,26 @@ func (d *Dialer) stepLocked(l *link) {
 	}
 	l.up.Store(l.watch.up())
 	// An exit that sends to the wrong machine gives that no cause to ping.
-	if ping || d.cfg.Unsure && l.watch.up() && l.watch.age%unsureEvery == 0 {
+	unsure := d.cfg.Unsure && l.watch.up() && l.watch.age%unsureEvery == 0
+	// Nor does a change in the other trunks. One that is down may be so only because its exit has not heard of that.
+	spare := d.canSpareLocked(l)
+	news := l.watch.keyed && (spare != l.probed || !spare && hello && !l.watch.up())
+	if ping || unsure || news {
 		d.pingLocked(l)
 	}
 	if hello {
 		d.helloLocked(l)
 	}
+}
+
+// canSpareLocked reports whether the relay reaches some other exit than l's.
+func (d *Dialer) canSpareLocked(l *link) bool {
+	for _, other := range *d.links.Load() {
+		if other != l && other.watch.answered {
+			return true
+		}
+	}
+	return false
 }
 
 func (d *Dialer) helloLocked(l *link) {
@@ -141,7 +156,10 @@ func (d *Dialer) pingLocked(l *link) {
 	if d.cfg.Unsure {
 		flags = flagUnsure
 	}
-	flags |= flagEchoes
+	l.probed = d.canSpareLocked(l)
+	if l.probed {
+		flags |= flagEchoes
+	}
 	if l.watch.quiet > deadAfter && !c.unheard.Load() {
 		flags |= flagUnprompted
 	}

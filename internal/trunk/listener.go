@@ -287,6 +287,9 @@ func (c *accepted) hearPing(body []byte) {
 		return
 	default:
 		c.flags.Store(uint32(body[0]))
+		if body[0]&flagEchoes == 0 {
+			c.unfit.Store(false)
+		}
 	}
 	c.pong()
 }

@@ -5,6 +5,7 @@ import "sync/atomic"
 // A path that drops every large datagram, or nearly all of any size, still lets an answer through now and then, and so
 // looks alive to the relay and to its clients. So an exit sends datagrams of the largest size, which the relay echoes.
 // If too few come back, the exit falls silent on that trunk, and the relay and the clients act as if it were cut.
+// A poor trunk is better than none, so a relay asks for probes only while it reaches another exit.
 
 const (
 	// probeEvery is the seconds between single probes of a trunk that is in use.

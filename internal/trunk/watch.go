@@ -34,13 +34,15 @@ type watch struct {
 	quiet   int  // since anything was heard
 	waiting int  // since something was sent and not answered; 0 if nothing was
 	helloIn int  // until a Hello may be sent again
+	// answered says that it is up, and not merely for a handshake.
+	answered bool
 }
 
 // established records a finished handshake. It expects an answer on the new
 // channel, because the exit does not use that until it has heard from it. The
 // head start spreads the keep-alives and new keys of trunks that came up together.
 func (w *watch) established(headStart int) {
-	*w = watch{keyed: true, age: headStart, waiting: 1}
+	*w = watch{keyed: true, age: headStart, waiting: 1, answered: w.answered}
 }
 
 func (w *watch) up() bool { return w.keyed && w.waiting <= deadAfter }
@@ -67,6 +69,7 @@ func (w *watch) step(sent, heard bool) (ping, hello bool) {
 	if w.waiting > forgetAfter {
 		w.keyed = false
 	}
+	w.answered = (w.answered || heard) && w.up()
 	w.helloIn--
 	if w.helloIn <= 0 && (!w.keyed || w.doubts() || w.age > rekeyAfter) {
 		hello, w.helloIn = true, maxHelloGap

@@ -76,7 +76,7 @@ const (
 	flagUnsure = 1 << iota
 	flagSure
 	flagUnprompted // its sender has not heard the exit lately, so it shows only one direction to work
-	flagEchoes     // its sender answers probes
+	flagEchoes     // its sender answers probes, and reaches another exit
 	flagIsEcho     // it is such an answer, and needs no pong
 )
 
