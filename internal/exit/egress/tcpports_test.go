@@ -10,7 +10,7 @@ import (
 )
 
 func TestAnAccountLeavesPortsToADestination(t *testing.T) {
-	const limit, hog, other = 8, 1, 2
+	const limit, hog, other = 4*ownPorts + 8, 1, 2
 	e, popular, elsewhere := New(loopback), listenTCP(t), listenTCP(t)
 	e.tcpPorts.quick = ownPorts + limit
 	var open []*fakeTunnel
@@ -31,7 +31,7 @@ func TestAnAccountLeavesPortsToADestination(t *testing.T) {
 	if got := dial(hog).outcome(); got.reason != session.ReasonBusy {
 		t.Errorf("beyond its share, an account's dial ended in %+v", got)
 	}
-	admit(other, ownPorts)
+	admit(other, ownPorts+1)
 	open = append(open, (&fakeTunnel{t: t, dials: Dials{Account: hog}}).connect(e, tcpAddr(elsewhere)))
 	accept(t, elsewhere)
 	admit(hog, 0)
