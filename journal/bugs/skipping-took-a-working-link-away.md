@@ -8,7 +8,8 @@ Found by an independent tester of the carriers, a model, in three ways. Release 
 | `check-that-passes-the-test` | A box passed the test and dropped the real acknowledgements. Streams stood for 14 to 48 s | Going back only called for more tests, which passed | The relay refuses the path once the peer was stuck twice in a row from the first hole on, or four times within about a minute |
 | `root-client-takes-test-for-ack` | An idle carrier had 30 to 65 packets a second, for good | Our own TCP took the test for an acknowledgement, and the request outlived the kernel | Our TCP drops a test, as a kernel does. Neither end keeps a request once the client has left its kernel. A peer that took a test is also known by its resends, so that an idle client of 0.5 is freed |
 
-In one run of each case afterwards, four carriers were cut in the first 10 s and none later; the longest wait behind the check was 2.3 s; and idle carriers had 0.3 to 0.7 packets a second.
+Each case passed twice afterwards. Four carriers were cut in all, the last at 10 s in one run and 61 s in the other, and idle carriers had 0.3 to 0.7 packets a second.
+The lesson can still cost the first minute, most likely when that minute's dials are spent: behind the check the longest wait was 2.3 s in one run and 55 s in the other. From 90 s on it was 0.1 s in both.
 
 **Cost.** Two outages within ten minutes, each within a minute of the start of skipping, look like such a box. The phone then sends as with `--plain-tcp` on the carriers of the next ten minutes.
 Control message 15 is new. A relay of 0.5 ignores it, and goes on skipping on that carrier.
