@@ -6,4 +6,4 @@
 
 **Cause, fix and cost.** See [A site's second address](../a-sites-second-address.md).
 
-**Tests.** `TestAProgramIsToldThatASitesFirstAddressIsDown`, `TestTheExitChoosesAmongTheAddressesOfASiteThatARequestNames`, `TestAWebAddressThatHasFailedIsRefusedTheNextTime`.
+**Tests.** `TestAProgramIsToldThatASitesFirstAddressIsDown`, `TestAProgramIsToldThatAWebSitesFirstAddressIsDown`, `TestAWebAddressThatHasFailedIsRefusedTheNextTime`.

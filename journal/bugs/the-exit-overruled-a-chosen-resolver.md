@@ -6,8 +6,8 @@
 
 **Cause.** The fix for [a site's second address](../a-sites-second-address.md) dialled by name whichever resolver had given the addresses. The exit's may know other addresses, or none.
 
-**Fix.** Only the exit's own answers are dialled by name. Another resolver's addresses are dialled as they are, after the empty connection that other ports get.
+**Fix.** Every address is dialled as it is, after the empty connection that other ports already got. At first the exit's own answers were still dialled by name, but then a request to a site's second address reached its first (`tun-pinned-address-moves`).
 
-**Cost.** With `--dns IP` or an open resolver, the first web connection to such an address waits one more round trip.
+**Cost.** The first web connection to such an address waits one more round trip.
 
-**Test.** `TestASiteIsReachedAtTheAddressesThatAnotherResolverGave`.
+**Tests.** `TestASiteIsReachedAtTheAddressesThatAnotherResolverGave` and `TestAWebRequestReachesTheAddressThatItsProgramChose`.

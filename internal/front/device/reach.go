@@ -1,39 +1,26 @@
 package device
 
 import (
-	"bufio"
-	"bytes"
-	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
-	"io"
-	"net"
-	"net/http"
 	"net/netip"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/singleflight"
 
 	"larchway.example/larchway/client"
-	"larchway.example/larchway/internal/base/dest"
 	"larchway.example/larchway/internal/base/recent"
 	"larchway.example/larchway/internal/front"
 )
 
 // A connection through the tunnel is accepted before the exit has connected, which saves a round trip. But a
 // program that has several addresses for a site tries the next only if the first does not accept.
-//
-// A request on the web names its site, so if the addresses are the exit's own it is given that name and tries them
-// itself. Otherwise an empty connection first shows that the address answers. See journal/a-sites-second-address.md.
+// So an empty connection first shows that such an address answers. See journal/a-sites-second-address.md.
 
 const (
 	httpPort = 80
-	// A request that has not named its site within nameWait and longestHead bytes goes to its address.
-	nameWait, longestHead = 500 * time.Millisecond, 8 << 10
 
 	// What an address last did is believed for verdictLasts.
 	verdictLasts = 10 * time.Minute
@@ -61,11 +48,8 @@ func (s *Server) needsTrial(dst netip.AddrPort) bool {
 	v := &s.verdicts
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if isWeb(dst) {
-		failed, _ := v.failed.Get(dst)
-		if hasFailed := time.Since(failed) < verdictLasts; hasFailed || !s.Names.HasForeignSiblings(dst.Addr()) {
-			return hasFailed
-		}
+	if failed, _ := v.failed.Get(dst); isWeb(dst) && time.Since(failed) < verdictLasts {
+		return true
 	}
 	answered, _ := v.answered.Get(dst.Addr())
 	return v.open[dst.Addr()] == 0 && time.Since(answered) >= verdictLasts && s.Names.HasSiblings(dst.Addr())
@@ -150,49 +134,3 @@ func (s *Server) try(ctx context.Context, dst netip.AddrPort) error {
 	}
 	return nil
 }
-
-// serveWeb serves a connection to one of a site's several addresses.
-func (s *Server) serveWeb(ctx context.Context, app *conn, dst netip.AddrPort) {
-	keep := context.AfterFunc(ctx, func() { _ = app.Abort() })
-	to := dest.FromAddrPort(dst)
-	if name := siteNamedBy(app, dst.Port()); s.Names.IsOneOf(dst.Addr(), name) {
-		to = dest.Addr{Name: name, Port: dst.Port()}
-	}
-	if !keep() {
-		return
-	}
-	far, err := s.tunnel().Dial(ctx, to)
-	if err != nil {
-		_ = app.Abort()
-		return
-	}
-	s.verdicts.splice(ctx, app, far, dst)
-}
-
-// siteNamedBy returns the server name in a TLS hello or the host of an HTTP request, or nothing. It puts back what it has read.
-func siteNamedBy(app *conn, port uint16) (name string) {
-	var head bytes.Buffer
-	_ = app.SetReadDeadline(time.Now().Add(nameWait))
-	defer func() { app.unread(head.Bytes()); _ = app.SetReadDeadline(time.Time{}) }()
-	in := io.TeeReader(io.LimitReader(app, longestHead), &head)
-	if port == httpsPort {
-		overhear := func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-			name = hello.ServerName
-			return nil, io.EOF
-		}
-		_ = tls.Server(overheard{in: in}, &tls.Config{GetConfigForClient: overhear}).Handshake() // it is meant to fail
-	} else if request, err := http.ReadRequest(bufio.NewReader(in)); err == nil {
-		host, _, _ := net.SplitHostPort(request.Host) // as a rule it has no port
-		name = cmp.Or(host, request.Host)
-	}
-	return strings.ToLower(strings.TrimSuffix(name, "."))
-}
-
-// overheard is a connection that is only read, and never answered.
-type overheard struct {
-	net.Conn
-	in io.Reader
-}
-
-func (o overheard) Read(p []byte) (int, error) { return o.in.Read(p) }
-func (overheard) Write([]byte) (int, error)    { return 0, io.ErrClosedPipe }

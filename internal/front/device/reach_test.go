@@ -2,8 +2,6 @@ package device
 
 import (
 	"context"
-	"crypto/tls"
-	"fmt"
 	"net"
 	"net/netip"
 	"strings"
@@ -80,20 +78,12 @@ func TestAProgramIsToldThatASitesFirstAddressIsDown(t *testing.T) {
 	}
 }
 
-func TestTheExitChoosesAmongTheAddressesOfASiteThatARequestNames(t *testing.T) {
-	h, exit := startWithTwoAddresses(t)
-	testkit.Must(h.LookupHost("site.test"))
-	for name, want := range map[string]string{"Site.test": "site.test", "other.test": liveAddr.String()} {
-		request := fmt.Sprintf("GET / HTTP/1.1\r\nHost: %s\r\n\r\n", name)
-		c := h.dial(t, "tcp", liveAddr.String(), httpPort)
-		ft.Send(t, c, request)
-		ft.Expect(t, c, request)
-		go tls.Client(h.dial(t, "tcp", liveAddr.String(), httpsPort), &tls.Config{ServerName: name}).Handshake() //nolint:errcheck // an echo is no server
-		for range 2 {
-			if to := testkit.Receive(t, exit.dials); to.Host() != want {
-				t.Errorf("a request for %s went to %v", name, to)
-			}
-		}
+func TestAProgramIsToldThatAWebSitesFirstAddressIsDown(t *testing.T) {
+	for _, port := range []uint16{httpPort, httpsPort} {
+		h, _ := startWithTwoAddresses(t)
+		c := h.dial(t, "tcp", "site.test", port)
+		ft.Send(t, c, "hello")
+		ft.Expect(t, c, "hello")
 	}
 }
 
@@ -158,11 +148,15 @@ func TestAPortThatListensForOneConnectionGetsThePrograms(t *testing.T) {
 }
 
 func TestAWebRequestReachesTheAddressThatItsProgramChose(t *testing.T) {
-	testkit.KnownIssue(t, `^it went to site.test:80$`, "with --tun and guests, a web request to one of a site's addresses may reach another")
 	h, exit := startWithTwoAddresses(t)
 	testkit.Must(h.LookupHost("site.test"))
-	ft.Send(t, h.dial(t, "tcp", liveAddr.String(), httpPort), "GET / HTTP/1.1\r\nHost: site.test\r\n\r\n")
-	if to := testkit.Receive(t, exit.dials); to.IP != liveAddr {
-		t.Errorf("it went to %v", to)
+	const request = "GET / HTTP/1.1\r\nHost: site.test\r\n\r\n"
+	c := h.dial(t, "tcp", liveAddr.String(), httpPort)
+	ft.Send(t, c, request)
+	ft.Expect(t, c, request)
+	for len(exit.dials) > 0 {
+		if to := <-exit.dials; to.IP != liveAddr {
+			t.Errorf("it went to %v", to)
+		}
 	}
 }

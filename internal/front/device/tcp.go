@@ -45,8 +45,6 @@ func (s *Server) serveTCP(ctx context.Context, r *tcp.ForwarderRequest) {
 		r.Complete(false) // an application falls back to IPv4 only if this does not open
 	case byAddress && s.needsTrial(dst) && s.failsTrial(ctx, dst):
 		r.Complete(true)
-	case byAddress && isWeb(dst) && s.Names.HasSiblings(dst.Addr()) && !s.Names.HasForeignSiblings(dst.Addr()):
-		s.accept(r, func(app *conn) { s.serveWeb(ctx, app, dst) })
 	default:
 		far, err := s.dial(ctx, dst)
 		if err != nil {

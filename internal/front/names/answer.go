@@ -165,7 +165,7 @@ func (r *Resolver) answerItself(q *question, read reading, guest bool) Verdict {
 			}
 		case wantsReal && q.forIPv4() && !slices.ContainsFunc(found.addrs, r.mayMislead):
 			addrs = found.addrs
-			r.siblings.note(q.name, addrs, false)
+			r.siblings.note(addrs)
 		}
 		if wantsReal && q.forIPv4() && len(found.addrs) == 0 && r.isOutageWithGuests() {
 			return q.reply(dnsmessage.RCodeSuccess, &dnsmessage.AResource{A: r.standIns.assignSpare(q.name).As4()})

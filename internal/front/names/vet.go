@@ -44,7 +44,7 @@ func (r *Resolver) Vet(reply []byte) []byte {
 	if skipped && q.forAddresses() || slices.ContainsFunc(addrs, r.misleads) || slices.ContainsFunc(addrs, dest.IsPrivate) && r.mayBeBehindExit(q.name, addrs) {
 		return r.standInReply(&q, true)
 	}
-	r.siblings.note(q.name, addrs, true)
+	r.siblings.note(addrs)
 	_ = q.SkipAllAuthorities() // what follows then fails too
 	additionals, skipped := q.readSection(q.Additional, q.SkipAdditional)
 	// A cache keeps each link of a chain of aliases, and so would get around any one's rule.
