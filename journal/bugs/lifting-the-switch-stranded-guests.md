@@ -8,6 +8,8 @@
 
 **Fix.** The command first resets them itself. It makes the device for a second, has each guest acknowledge, and answers with a reset. A raw socket would need another capability, and the guest's answer would have left in the clear.
 
+The first version also reset the machine's own connections from before the switch, which an independent tester found (`kill-switch-off-resets-own`). Those from its own addresses are now left alone.
+
 **Cost.** If there are such connections, the command takes a second longer.
 
-**Test.** `TestLiftingTheSwitchResetsWhatACrashLeftWaitingInAGuest`.
+**Tests.** `TestLiftingTheSwitchResetsWhatACrashLeftWaitingInAGuest` and `TestTurningTheSwitchOnAndOffLeavesTheMachinesOwnConnection`.

@@ -48,6 +48,12 @@ func leadsToDevice(to net.IP) bool {
 	return len(ways) > 0 && isDevices(ways[0].Src)
 }
 
+// isOwn reports whether an address is the machine's. A connection from it may be older than the kill switch, and outlive it.
+func isOwn(addr net.IP) bool {
+	ways, _ := netlink.RouteGet(addr) // with no route, it is not
+	return len(ways) > 0 && ways[0].Type == unix.RTN_LOCAL
+}
+
 func prodFor(flow *netlink.ConntrackFlow) []byte {
 	out := flow.Forward
 	return device.Prod(netip.AddrPortFrom(addrOf(out.DstIP), out.DstPort), netip.AddrPortFrom(addrOf(out.SrcIP), out.SrcPort))
@@ -67,7 +73,8 @@ func resetStranded() error {
 	flows, err := strandedFlows(isKeptIn)
 	var prods [][]byte
 	for _, flow := range flows {
-		if time.Duration(flow.TimeOut)*time.Second > endedFlowLasts {
+		isOpen := time.Duration(flow.TimeOut)*time.Second > endedFlowLasts
+		if isOpen && !isOwn(flow.Forward.SrcIP) {
 			prods = append(prods, prodFor(flow))
 		}
 	}

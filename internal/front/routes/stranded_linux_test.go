@@ -6,6 +6,9 @@ import (
 	"net"
 	"syscall"
 	"testing"
+	"time"
+
+	"github.com/google/nftables/expr"
 
 	"larchway.example/larchway/internal/base/testkit"
 	ft "larchway.example/larchway/internal/front/fronttest"
@@ -30,4 +33,28 @@ func TestLiftingTheSwitchResetsWhatACrashLeftWaitingInAGuest(t *testing.T) {
 	if Blocked() {
 		t.Error("the switch is on")
 	}
+}
+
+func TestTurningTheSwitchOnAndOffLeavesTheMachinesOwnConnection(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	site := provider(t)
+	onlyUDP := []expr.Any{&expr.Meta{Key: expr.MetaKeyL4PROTO, Register: 1}, &expr.Cmp{Register: 1, Data: []byte{syscall.IPPROTO_UDP}}}
+	masquerade(t, onlyUDP) // so that the kernel tracks connections, as it does beside a container
+	var listener net.Listener
+	testkit.Check(t, site.Do(func() (err error) { listener, err = net.Listen("tcp", outside[0]+":0"); return err }))
+	defer listener.Close()
+	c := testkit.Must(net.DialTimeout("tcp", listener.Addr().String(), ft.Timeout))
+	defer c.Close()
+	far := testkit.Must(listener.Accept())
+	defer far.Close()
+	testkit.Check(t, far.SetDeadline(time.Now().Add(ft.Timeout)))
+	ft.Send(t, c, "hello")
+	ft.Expect(t, far, "hello")
+
+	testkit.Check(t, Block())
+	testkit.Check(t, Unblock())
+	ft.Send(t, c, "again")
+	ft.Expect(t, far, "again")
 }
