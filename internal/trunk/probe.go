@@ -1,6 +1,9 @@
 package trunk
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+	"time"
+)
 
 // A path that drops every large datagram, or nearly all of any size, still lets an answer through now and then, and so
 // looks alive to the relay and to its clients. So an exit sends datagrams of the largest size, which the relay echoes.
@@ -12,6 +15,8 @@ const (
 	probeEvery = 10
 	// After a miss, probesInRound go every second, until enoughEchoes of one round come back.
 	probesInRound, enoughEchoes = 8, 5
+	// They go probeGap apart, since a policer may pass no burst.
+	probeGap = 60 * time.Millisecond
 	// A trunk is unfit once a fifth or less have come back in trialRounds.
 	trialRounds = 5
 )
@@ -89,8 +94,8 @@ func (l *Listener) probe(c *accepted) (unfit bool) {
 	if unfit {
 		k = kindUnheard // so that the relay does not take the few that arrive for answers
 	}
-	for range probes {
-		c.signal(k, 0, probeBody...)
+	for i := range time.Duration(probes) {
+		time.AfterFunc(i*probeGap, func() { c.signal(k, 0, probeBody...) })
 	}
 	return unfit
 }

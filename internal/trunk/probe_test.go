@@ -19,6 +19,18 @@ func TestATrunkThatDropsLongDatagramsIsDown(t *testing.T) {
 	awaitTrunk(t, r, e, true)
 }
 
+func TestATrunkThatPassesNoBurstIsFit(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	r, p, e := startTapped(t)
+	addExit(t, r, p)
+	p.narrow.Store(true)
+	awaitTrunk(t, r, e, false)
+	p.policed.Store(true)
+	p.narrow.Store(false)
+	awaitTrunk(t, r, e, true)
+}
+
 func TestARelaysLastTrunkIsKeptHoweverPoor(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/carrier"
@@ -129,6 +130,8 @@ type tap struct {
 	oneWay          atomic.Bool // it passes nothing to the exit
 	mute            atomic.Bool // or nothing from it
 	narrow          atomic.Bool // or no long datagram from it
+	policed         atomic.Bool // or none that closely follows another
+	lastLong        time.Time
 }
 
 func startTap(t *testing.T) *tap {
@@ -141,7 +144,7 @@ func startTap(t *testing.T) *tap {
 			switch {
 			case d.From == p.exit:
 				p.toRelay = append(p.toRelay, bytes.Clone(d.Data))
-				if !p.mute.Load() && (!p.narrow.Load() || len(d.Data) < 1200) {
+				if !p.mute.Load() && (len(d.Data) < 1200 || p.passesLong()) {
 					_ = p.WriteTo(d.Data, p.relay)
 				}
 			case !p.exits[d.From]:
@@ -153,6 +156,14 @@ func startTap(t *testing.T) *tap {
 		}
 	})
 	return p
+}
+
+func (p *tap) passesLong() bool {
+	if p.narrow.Load() || p.policed.Load() && time.Since(p.lastLong) < 20*time.Millisecond {
+		return false
+	}
+	p.lastLong = time.Now()
+	return true
 }
 
 func (p *tap) leadTo(exit netip.AddrPort) {

@@ -15,7 +15,7 @@ Asking the other exits would not do, since they may share the fault.
 | One exit, 60% loss each way | 0.1 s | 24 s, to the run's end | 0.1 s |
 | One exit, no large datagram towards it | 0.0 s | 32 s, to the run's end | 0.0 s |
 | Two exits, 60% loss each way at both | 0.2 s | 15 s | 0.2 s |
-| Two exits, no large datagram towards either | Not run | 29 s, to the run's end | 0.8 s |
+| Two exits, no large datagram towards either | 0.0 s | 29 s, to the run's end | 0.8 s |
 
 **Cost.** Where all exits have the fault, a session can still fail over in vain, which resets its streams. `fleet status` does not show the fault on a relay's last trunk.
 
