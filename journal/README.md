@@ -31,6 +31,7 @@ An entry is *current* if no later one overturns its decision or finding. Otherwi
 | [Commits that are gone](commits-that-are-gone.md) | The hashes in older entries that no longer resolve, and the designs whose code went with them | Current |
 | [Limits and their tests](limits-and-their-tests.md) | Which former known issues no design can rule out, where the manual states each, and its test | Current |
 | [Where the open bugs are discussed](open-bugs.md) | The entry for each known issue that a search does not find | Current |
+| [Where the time goes](where-the-time-goes.md) | The whole fleet on `field`, and 360 people, beside their limits | Current |
 
 | The session | Subject | Status |
 |---|---|---|
@@ -99,6 +100,9 @@ An entry is *current* if no later one overturns its decision or finding. Otherwi
 | [Stand-ins that Windows takes](stand-ins-that-windows-takes.md) | A small range that still leads to no wrong site | Current |
 | [HTTP/3 in the tunnel](http3-in-the-tunnel.md) | Why browsers are turned to TCP | Current |
 | [Client memory](client-memory.md) | What fills the process, and how it shrank | Current |
+| [A site's second address](a-sites-second-address.md) | How a program under `--tun` gets past an address that is down | Current |
+| [Keeping a gateway's devices out of its home](gateway-fence.md) | How a gateway tells the Internet from its home's networks | Current |
+| [The gateway's socket](gateway-socket.md) | One socket layer for a gateway's devices, and what it costs | Current |
 
 | Carriers and relays | Subject | Status |
 |---|---|---|
@@ -106,7 +110,7 @@ An entry is *current* if no later one overturns its decision or finding. Otherwi
 | [Handshakes under loss](handshakes-under-loss.md) | Making a dial short and small | Partly replaced by [The marks that picked out every carrier](marks.md) |
 | [The marks that picked out every carrier](marks.md) | What told carriers from a browser, and what each cure costs | Current |
 | [Login without a clock](login-without-a-clock.md) | Telling a client from a prober | Current |
-| [Skipping holes](skipping-holes.md) | How a relay hides loss from a phone's kernel, and what a censor sees of it | Current |
+| [Skipping holes](skipping-holes.md) | How a relay hides loss from a phone's kernel, and what a censor sees of it | Replaced in part by [When a relay skips holes](when-to-skip-holes.md) |
 | [TCP in user space](tcp-in-user-space.md) | Reading out of order, and sending without the kernel's backoff | Current |
 | [Calls over TCP](calls-over-tcp.md) | Collapsing resends for a peer that reads in order, and the fetches' gap | Partly replaced by [Repeats ahead of loss](repeats-ahead-of-loss.md) |
 | [Repeats ahead of loss](repeats-ahead-of-loss.md) | Three tries in a round trip | Partly replaced by [One controller for TCP](one-controller-for-tcp.md) |
@@ -130,6 +134,7 @@ An entry is *current* if no later one overturns its decision or finding. Otherwi
 | [The site's memory](site-memory.md) | What a stranger can hold at a relay | Current |
 | [Relay capacity](relay-capacity.md) | Fitting a relay into one core and 256 MiB | Current |
 | [Trunks](trunk.md) | Who watches a trunk, and what a handshake may change | Current |
+| [When a relay skips holes, and when it gives up](when-to-skip-holes.md) | The loss from which hiding it pays, and giving up by outcomes | Current |
 
 | Failover | Subject | Status |
 |---|---|---|
@@ -152,6 +157,7 @@ An entry is *current* if no later one overturns its decision or finding. Otherwi
 | [Tests that fail by chance](flaky-tests.md) | How stalls made tests fail under the race detector, and what can still fail | Partly replaced by [An excuse must be measured](excuses-that-are-measured.md) |
 | [An excuse must be measured](excuses-that-are-measured.md) | The limits that were restored, and when a stall of the machine excuses a miss | Current |
 | [Ceilings for the simulator](ceilings-of-the-simulator.md) | How bad each expected failure may be, and what they had hidden | Current |
+| [Fetching offsets after the epoch has ended](offsets-after-the-epoch.md) | A failover that does not wait for the offsets of thousands of streams | Current |
 
 | Exits | Subject | Status |
 |---|---|---|
@@ -167,6 +173,8 @@ An entry is *current* if no later one overturns its decision or finding. Otherwi
 | [Fair shares](fair-shares.md) | Tables that no one holder can fill | Current |
 | [UDP ports](udp-ports.md) | Keeping a closed flow's datagrams from the next user | Current |
 | [Names at the exit](names-at-the-exit.md) | Caching answers and racing addresses | Current |
+| [An overload must end with its cause](overload-that-ends.md) | Every limit of an exit and a relay, and what ends its exhaustion | Current |
+| [Sharing an account among its users](sharing-by-user.md) | Each limited thing between a gateway's or hop's user and a destination | Current |
 
 | The fleet | Subject | Status |
 |---|---|---|
@@ -201,6 +209,10 @@ An entry is *current* if no later one overturns its decision or finding. Otherwi
 | [Signed settings](signed-settings.md) | Nodes that follow the authority, and a firewall on the exit's own sockets | Current |
 | [The operator in their own tunnel](the-operator-in-the-tunnel.md) | A pass in the TLS hello, which opens only the control ports | Current |
 | [One key less](one-key-less.md) | Dropping the gossip key, and waiting for exits' disks | Current |
+| [A database that is written from outside](a-database-that-is-written-from-outside.md) | How the accounts service notices a backup that is loaded under it, and recovers | Current |
+| [A second payment with no key](a-second-payment-with-no-key.md) | Why a repeat cannot be told from a second payment without a key | Current |
+| [Holds in the log](holds-in-the-log.md) | How any instance starts a hold, and on which side of it bytes count | Current |
+| [Which half of the exits may give out names](the-casting-vote.md) | The one rule for changes that do not commute | Current |
 
 | The lab | Subject | Status |
 |---|---|---|
@@ -222,6 +234,7 @@ An entry is *current* if no later one overturns its decision or finding. Otherwi
 | [Testing unlinkability](testing-unlinkability.md) | Showing that no bytes link a session's carriers | Current |
 | [The quick run](the-quick-run.md) | How `go test ./...` was fitted to two cores | Current |
 | [Checking the fourth release](checking-the-fourth-release.md) | Following the manual, upgrading a loaded network, and opening what earlier releases stored | Current |
+| [The two hangs, on several machines](overload-on-several-machines.md) | A crash of every exit, and a survivor that fills, at the size that first showed them | Current |
 
 | Installing, and other systems | Subject | Status |
 |---|---|---|
@@ -235,6 +248,7 @@ An entry is *current* if no later one overturns its decision or finding. Otherwi
 | [A client that rests](a-client-that-rests.md) | One thread until it is busy, downloads in pieces, and raw system calls | Current |
 | [A smaller client](a-smaller-client.md) | What each build setting saves, and costs in speed | Current |
 | [Plain code, and the product's size](plain-code.md) | What a program could rewrite, what is left, and lines by folder | Current |
+| [A record for each server](a-record-for-each-server.md) | What `setup` remembers of a server, and the plan that every run applies | Current |
 
 ## Bugs
 
@@ -305,6 +319,9 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [`down_delivered` was not what a plain HTTP program had got](bugs/the-offset-of-a-rewritten-answer.md)
 - [A flood of uploads over hundreds of connections got 502](bugs/uploads-to-many-names.md)
 - [`down_delivered` counted bytes that came after the program had closed](bugs/the-offset-of-a-program-that-had-closed.md)
+- [No reset was logged for bytes that a closed program missed](bugs/a-closed-programs-last-bytes.md)
+- [A restart undid a second relink](bugs/a-restart-undid-a-second-relink.md)
+- [A stop waited for a request to the client's own page](bugs/a-stop-waited-for-a-viewer.md)
 
 ### The whole device
 
@@ -385,6 +402,27 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [`down_delivered` was too low when a program behind `--tun` reset](bugs/the-offset-after-a-reset-at-the-device.md)
 - [A provider's hosts heard the user's address from the exit](bugs/what-the-uplinks-hosts-heard-from-the-exit.md)
 - [A mend of the firewall can lose a silent LAN's first packets](bugs/a-mend-that-loses-a-guests-first-packets.md)
+- [A busy LAN lost its UDP in silence](bugs/a-busy-lan-lost-its-udp.md)
+- [A device reached the gateway's router and neighbours](bugs/a-device-reached-the-gateways-home.md)
+- [A gateway's device waited for ever on a cut stream](bugs/a-device-waited-on-a-cut-stream.md)
+- [A short address was never fetched beside a chosen resolver](bugs/a-fetch-and-a-chosen-resolver.md)
+- [A guest on a macvlan passed the kill switch, which said `on`](bugs/a-macvlan-guest-passed-the-kill-switch.md)
+- [Under `--tun`, a site whose first address was down could not be reached](bugs/a-sites-second-address-was-never-tried.md)
+- [A space in the list of LANs left the kill switch off](bugs/a-space-left-the-kill-switch-off.md)
+- [Advice is lost to a slow resolver (open)](bugs/advice-is-lost-to-a-slow-resolver.md)
+- [Direct look-ups took the descriptors that mend the kill switch](bugs/direct-look-ups-took-the-last-descriptors.md)
+- [`kill-switch off` left guests' connections waiting for ever](bugs/lifting-the-switch-stranded-guests.md)
+- [A tunnel with no standby was taken for an outage, and a name leaked](bugs/no-standby-was-taken-for-an-outage.md)
+- [One device took all of a gateway's descriptors](bugs/one-device-took-the-gateways-descriptors.md)
+- [Quiet UDP sockets took every descriptor](bugs/quiet-udp-sockets-took-every-descriptor.md)
+- [systemd-resolved answered past the device, and direct names went to the wrong server](bugs/rivals-in-systemd-resolved.md)
+- [The device was not served while a short address was fetched](bugs/the-device-during-a-fetch.md)
+- [The exit overruled the resolver that the user had chosen](bugs/the-exit-overruled-a-chosen-resolver.md)
+- [The gateway's sockets failed some devices](bugs/the-gateways-sockets-failed-some-devices.md)
+- [The Windows app mishandled a proxy setting that another program had touched](bugs/the-windows-proxy-beside-another-program.md)
+- [Unread downloads under `--tun` took five times `--buffer`](bugs/unread-downloads-passed-the-buffer.md)
+- [Carriers stayed outside a VPN after undocking, and the status blamed a route that worked](bugs/uplinks-under-a-vpn.md)
+- [The domestic list sent too much direct, and refused guests a site](bugs/what-the-domestic-list-sent-direct.md)
 
 ### Sessions and dials
 
@@ -496,6 +534,21 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [A dead modem was taken for a VPN](bugs/a-modem-taken-for-a-vpn.md)
 - [Datagrams overtake those that a relay holds](bugs/datagrams-behind-a-held-relay.md)
 - [Three late dials, and an attempt at each](bugs/three-late-dials.md)
+- [A client whose relays were burned waited half a minute, with dials to spare](bugs/a-client-with-room-sat-after-one-dial.md)
+- [A hop saved its dials past its users' deadline](bugs/a-hop-saved-its-dials-past-its-users-deadline.md)
+- [A hop's failover was counted as its users' change of address](bugs/a-hops-failover-counted-as-its-users-move.md)
+- [A refused account went on asking in a withdrawn zone](bugs/a-refused-account-kept-asking-by-dns.md)
+- [A restart could make a seventh connection after two changes of address](bugs/a-restart-forgave-two-changes-of-address.md)
+- [An answer that led nowhere spent the minute's dials, and stopped the query by DNS](bugs/an-answer-that-led-nowhere-changed-the-dials.md)
+- [Exits with full disks closed the short addresses](bugs/full-exits-closed-the-short-addresses.md)
+- [A hop knew relays that were not its gates](bugs/hop-knew-other-relays.md)
+- [A hop looked at its lines only when it started](bugs/hop-looked-at-its-lines-once.md)
+- [A hop refused its own account's new link](bugs/hop-refused-its-replaced-link.md)
+- [A hop's users on tls stood for minutes](bugs/hops-users-on-tls-stood.md)
+- [Hundreds of fetches stood still on a steady link](bugs/hundreds-of-fetches-stood-on-a-steady-link.md)
+- [The last dials went to blocked relays](bugs/last-dials-to-blocked-relays.md)
+- [A short address was given up, or misread](bugs/short-addresses-that-were-given-up.md)
+- [A short address's fetch had too few ways, and one too many flows](bugs/the-ways-of-a-fetch.md)
 
 ### Exits
 
@@ -564,6 +617,21 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [After a crash, one account used up a server's UDP ports](bugs/an-advance-after-a-crash.md)
 - [Keepers that were new or wiped took the network to be new](bugs/keepers-that-took-the-network-for-new.md)
 - [A keeper vouched for no use while the month turned](bugs/no-use-while-the-month-turns.md)
+- [A session with thousands of streams failed over slowly, or never](bugs/a-crowded-session-failed-over-slowly-or-never.md)
+- [An exit that a crash had filled refused everybody for good](bugs/a-full-survivor-kept-everyone.md)
+- [A working exit was left because a policer dropped its probes](bugs/a-policer-failed-a-trunks-probes.md)
+- [A session's record could outgrow the link between exits](bugs/a-record-too-long-for-its-link.md)
+- [A poor trunk was given up though its relay had no other](bugs/a-relays-last-trunk-was-given-up.md)
+- [Each reload admitted `max-sessions` more](bugs/a-reload-lifted-max-sessions.md)
+- [A client let go of its session before it had another](bugs/a-session-let-go-before-the-next.md)
+- [Sessions stayed with an exit whose trunks carried almost nothing](bugs/a-trunk-that-only-looked-alive.md)
+- [UDP flows were refused by an empty exit](bugs/a-wait-for-a-port-was-called-a-refusal.md)
+- [A primary that woke served streams that the failover had reset](bugs/a-woken-primary-served-on.md)
+- [An account that ended forgot its streams' offsets](bugs/an-ended-account-forgot-its-offsets.md)
+- [The status did not say that one loss of power would end the session](bugs/both-exits-on-one-machine.md)
+- [A restarted exit put off joins for ever](bugs/hellos-that-fed-their-own-backlog.md)
+- [One user of a gateway or a hop stopped the others](bugs/one-user-stops-the-others.md)
+- [An exit with room refused an account's streams](bugs/refused-by-an-exit-with-room.md)
 
 ### Upgrades and relays
 
@@ -611,6 +679,16 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [An expiry during a stop of the service cost an address](bugs/an-expiry-during-a-stop.md)
 - [Four attempts for accounts that are as new as the censor's](bugs/newer-accounts-beside-an-enrolling-censor.md)
 - [An account that got no lifeline got no cell either](bugs/no-lifeline-and-no-cell.md)
+- [A CDN refused POST in a way that the client did not know](bugs/a-cdn-that-refuses-post-in-its-own-way.md)
+- [The name server gave a stranger more than it sent](bugs/a-name-server-that-amplified.md)
+- [A rebuilt relay refused the name in old invites](bugs/a-rebuilt-relay-forgot-its-names.md)
+- [A node that was killed after an upgrade could not bind its port](bugs/a-restart-raced-the-last-runs-processes.md)
+- [A dial from a reused port got no answer](bugs/a-reused-port-got-no-answer.md)
+- [An outage at the user's end moved sound relays](bugs/an-outage-moved-sound-relays.md)
+- [Every user of a burned relay dialled it over TCP](bugs/every-user-of-a-burned-relay-tried-tcp.md)
+- [Datagrams that waited for a paused older process were delivered](bugs/late-packets-between-processes.md)
+- [Plain loss was taken for a box that reassembles](bugs/plain-loss-was-taken-for-a-box.md)
+- [Hiding loss took a working link away](bugs/skipping-took-a-working-link-away.md)
 
 ### The operator's commands
 
@@ -676,6 +754,29 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [Files that Windows had rewritten were called damaged](bugs/files-that-windows-rewrote.md)
 - [Five faults of `setup`](bugs/what-a-second-setup-got-wrong.md)
 - [Six of the testers' cases that still failed](bugs/cases-that-no-longer-fit.md)
+- [A backup that was loaded into a running service](bugs/a-backup-loaded-into-a-running-service.md)
+- [A device too many got in after an upgrade or a failover](bugs/a-device-too-many-after-an-upgrade.md)
+- [A gateway refused queries for services](bugs/a-gateway-refused-service-records.md)
+- [A reader was taken for a restore](bugs/a-reader-taken-for-a-restore.md)
+- [A repeat at the other half undoes a later change](bugs/a-repeat-at-the-other-half.md)
+- [A revoked namesake hid an account](bugs/a-revoked-namesake-hid-an-account.md)
+- [A seized or replaced key went on working](bugs/a-seized-server-kept-its-key.md)
+- [A short address was half a mirror](bugs/a-short-address-was-half-a-mirror.md)
+- [`user add` reported success with no exit told](bugs/account-in-the-folder-alone.md)
+- [Accounts that stayed at 503](bugs/accounts-that-stayed-at-503.md)
+- [Answers that the service could not know](bugs/answers-that-the-service-could-not-know.md)
+- [Bytes counted on the wrong side of a reset or a hold](bugs/bytes-on-the-wrong-side.md)
+- [Capitals that the database folded](bugs/capitals-that-the-database-folded.md)
+- [A second database never learned that cells are given out](bugs/cells-unknown-to-a-second-database.md)
+- [Half of the exits passed for a quorum](bugs/half-passed-for-a-quorum.md)
+- [No critical alert, though nobody had service](bugs/no-critical-alert-without-service.md)
+- [A change of one fact undid another](bugs/one-cell-held-several-facts.md)
+- [Repeats under a key that changed something](bugs/repeats-that-changed-something.md)
+- [Runs of setup that ended well and left a broken server](bugs/runs-of-setup-that-ended-well.md)
+- [The service's push was dropped](bugs/service-never-refills-exits.md)
+- [The default pages could be read on the path, and not through the tunnel](bugs/the-default-pages.md)
+- [Commands lost their way through ssh](bugs/the-detour-was-lost.md)
+- [The panel changed what was typed, or acted unasked](bugs/the-panel-changed-what-was-typed.md)
 
 ### Tests and the checker
 
@@ -720,3 +821,4 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [An outage's dials went to an uplink that was dead](bugs/dials-on-a-dead-uplink.md)
 - [A second address for the exits](a-second-address-for-the-exits.md)
 - [Checking the sender behind proxies under faults](checking-the-proxied-sender.md)
+- [The checker judged a revived carrier by another flow](bugs/revived-carrier-judged-by-another-flow.md)
