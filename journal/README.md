@@ -549,6 +549,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [The last dials went to blocked relays](bugs/last-dials-to-blocked-relays.md)
 - [A short address was given up, or misread](bugs/short-addresses-that-were-given-up.md)
 - [A short address's fetch had too few ways, and one too many flows](bugs/the-ways-of-a-fetch.md)
+- [A stream stands for just over 5 s on a lone carrier whose way up is throttled](bugs/a-stall-on-a-lone-throttled-uplink.md)
 
 ### Exits
 
