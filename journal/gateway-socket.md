@@ -17,7 +17,9 @@ Not waiting is not enough. Linux holds up to 208 KiB for each neighbour that doe
 | **Silent devices share half of the buffer, and get nothing after 17 s** | Each packet from a device assures it of 16. Handshakes always pass, and bring back one whose keep-alive was lost |
 
 The counts need no table. WireGuard keeps the endpoint of a peer's last authentic packet, so counts in that object begin again exactly when the device is heard.
-The cost falls on a device that only receives datagrams. It loses some while departed ones hold half of the buffer.
+
+That rule alone [starved a device that only receives datagrams](bugs/a-device-that-only-receives-was-starved.md) whenever others held half of the buffer. So a silent device may also use a third quarter, if it leaves room there for what it was offered in about the last 50 ms.
+The heaviest devices are thus refused first. One that only receives still loses packets beside lighter ones that have left, or beside a download that fills the whole buffer.
 
 ## What it costs
 

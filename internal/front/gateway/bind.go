@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"iter"
+	"math"
 	"net"
 	"net/netip"
 	"sync"
@@ -106,6 +107,10 @@ const (
 	// goneAfter is how long a device may leave packets unanswered. One that is there sends a keep-alive
 	// after 10 s. If that is lost, WireGuard asks it for a handshake after 15 s.
 	goneAfter = wireguard.KeepaliveTimeout + wireguard.RekeyTimeout + 2*time.Second
+	// A packet's part in a device's demand fades over demandLasts.
+	demandLasts = 50 * time.Millisecond
+	// packetCost is about what Linux charges a socket for a full packet.
+	packetCost = 2304
 )
 
 // An endpoint is where a device's packet came from. WireGuard keeps that of the last authentic
@@ -116,24 +121,36 @@ type endpoint struct {
 	mu    sync.Mutex
 	sent  int
 	since time.Time // of the first packet
+
+	demand   float64 // the packets that were lately to be sent, admitted or not
+	demandAt time.Time
 }
 
 func newEndpoint(addr netip.AddrPort) *endpoint {
 	return &endpoint{StdNetEndpoint: conn.StdNetEndpoint{AddrPort: addr}}
 }
 
-// admit returns how many of n packets may be sent. Those for a device that has left the LAN
-// stay in the socket's buffer for seconds, so silent devices together get only half of it.
+// admit returns how many of n packets may be sent.
 func (e *endpoint) admit(n int, socket *udpio.Conn) int {
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	now := time.Now()
 	if e.sent == 0 {
-		e.since = time.Now()
+		e.since = now
 	}
+	e.demand = e.demand*math.Exp(-float64(now.Sub(e.demandAt))/float64(demandLasts)) + float64(n)
+	e.demandAt = now
 	assured := max(0, assuredPackets-e.sent)
-	if n > assured && (time.Since(e.since) > goneAfter || socket.Crowded()) {
+	if n > assured && (now.Sub(e.since) > goneAfter || !hasRoom(socket, e.demand)) {
 		n = assured
 	}
 	e.sent += n
 	return n
+}
+
+// hasRoom reports whether a silent device with that demand may be sent more. Packets for a device that has left the LAN, or whose
+// link is too slow, stay in the socket's buffer for seconds. So silent devices share half of it, and a quarter more goes to the lightest.
+func hasRoom(socket *udpio.Conn, demand float64) bool {
+	taken, size := socket.SendBuffer()
+	return taken <= size/2 || taken+int(demand)*packetCost <= size*3/4
 }

@@ -127,3 +127,20 @@ func TestAKeepAliveAwaitsNoAnswer(t *testing.T) {
 		t.Error("the device counts as silent from", since)
 	}
 }
+
+func TestADeviceThatOnlyReceivesIsServedBesideHeavierOnesWhosePacketsWait(t *testing.T) {
+	if ranIsolated(t) {
+		return
+	}
+	television := above(t, machine, "192.168.1", 1)
+	p := openPort(t, "192.168.1.2")
+	device, from := p.greet(television, "192.168.1.2")
+	for range assuredPackets / 8 {
+		p.expectBurst(device, from)
+	}
+	for host := 100; host < 140; host++ { // enough to fill the largest buffer
+		departed := testkit.Must(p.ParseEndpoint(fmt.Sprintf("192.168.1.%d:9", host)))
+		_ = p.Send(fullPackets(400), departed) // it may fail
+	}
+	p.expectBurst(device, from)
+}

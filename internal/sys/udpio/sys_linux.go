@@ -53,16 +53,19 @@ func (c *Conn) StampArrivals() error {
 	return control(c.sys.raw, func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) })
 }
 
-// Crowded reports whether over half of the send buffer is taken, on systems that can tell.
+// SendBuffer returns how many bytes of the send buffer are taken, and its size. Both are zero if the system cannot tell.
 // Datagrams that wait for an absent host's link-layer address count too.
-func (c *Conn) Crowded() (crowded bool) {
-	_ = control(c.sys.raw, func(fd int) error {
-		taken, err := unix.IoctlGetInt(fd, unix.SIOCOUTQ)
-		size, sizeErr := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF)
-		crowded = errors.Join(err, sizeErr) == nil && taken > size/2
-		return nil
+func (c *Conn) SendBuffer() (taken, size int) {
+	err := control(c.sys.raw, func(fd int) error {
+		var takenErr, sizeErr error
+		taken, takenErr = unix.IoctlGetInt(fd, unix.SIOCOUTQ)
+		size, sizeErr = unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF)
+		return errors.Join(takenErr, sizeErr)
 	})
-	return crowded
+	if err != nil {
+		return 0, 0
+	}
+	return taken, size
 }
 
 // ForbidFragments sets IPv4's DF bit in every packet, on systems that allow it. Linux would

@@ -30,8 +30,8 @@ func (*Conn) Forget(netip.AddrPort) {}
 // StampArrivals does nothing on this system.
 func (c *Conn) StampArrivals() error { return nil }
 
-// Crowded reports false on this system.
-func (c *Conn) Crowded() bool { return false }
+// SendBuffer returns zeros on this system.
+func (c *Conn) SendBuffer() (taken, size int) { return 0, 0 }
 
 // ForbidFragments does nothing on this system.
 func (c *Conn) ForbidFragments() {}
