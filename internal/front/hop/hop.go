@@ -58,7 +58,7 @@ func Open(ctx context.Context, config Config, session *client.Config) (*Hop, err
 		return nil, err
 	}
 	if config.LeaveBy != "" {
-		if err := cmp.Or(checkInterface(config.LeaveBy), checkReplies(config.LeaveBy)); err != nil {
+		if err := cmp.Or(checkInterface(config.LeaveBy), checkReplies(config.LeaveBy, netip.Addr{})); err != nil {
 			return nil, fmt.Errorf("--leave-by: %w", err)
 		}
 		session.Control = leaveBy(config.LeaveBy)
@@ -99,8 +99,8 @@ func (h *Hop) Warning() string {
 		return *deaf
 	}
 	if h.config.LeaveBy != "" {
-		if err := checkReplies(h.config.LeaveBy); errors.Is(err, errRepliesStray) {
-			return "the hop dials no gate, since " + err.Error()
+		if err := checkReplies(h.config.LeaveBy, netip.Addr{}); errors.Is(err, errRepliesStray) {
+			return "the hop dials no gate over IPv4, or none over IPv6, since " + err.Error()
 		}
 	}
 	return ""

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"runtime"
 	"syscall"
 
@@ -35,7 +36,8 @@ var errRepliesStray = errors.New("the machine would answer some of the gates' pa
 func leaveBy(name string) uplink.Control {
 	bind := keepTo(name)
 	return func(network, address string, c syscall.RawConn) error {
-		if err := checkReplies(name); errors.Is(err, errRepliesStray) {
+		gate, _ := netip.ParseAddrPort(address) // a socket with no peer may serve any
+		if err := checkReplies(name, gate.Addr()); errors.Is(err, errRepliesStray) {
 			return err
 		}
 		return bind(network, address, c)

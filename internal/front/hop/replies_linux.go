@@ -3,6 +3,7 @@ package hop
 import (
 	"fmt"
 	"net"
+	"net/netip"
 
 	"github.com/vishvananda/netlink"
 )
@@ -12,7 +13,8 @@ var anywhere4, anywhere6 = net.ParseIP("203.0.113.255"), net.ParseIP("2001:db8::
 
 // checkReplies fails if the kernel would answer a gate by another interface than this one. Its resets and ICMP errors
 // for a closed socket follow only the routes, and would show the domestic line both the gate's address and the dish's.
-func checkReplies(name string) error {
+// It checks the routes of the gate's family, or those of both if gate is zero or unspecified.
+func checkReplies(name string, gate netip.Addr) error {
 	link, err := netlink.LinkByName(name)
 	if err != nil {
 		return err
@@ -21,10 +23,14 @@ func checkReplies(name string) error {
 	if err != nil {
 		return err
 	}
+	isKnown := gate.IsValid() && !gate.IsUnspecified()
 	for _, source := range sources {
-		to := anywhere4
-		if source != nil && source.To4() == nil {
+		to, is6 := anywhere4, source != nil && source.To4() == nil
+		if is6 {
 			to = anywhere6
+		}
+		if isKnown && is6 != gate.Unmap().Is6() {
+			continue
 		}
 		routes, _ := netlink.RouteGetWithOptions(to, &netlink.RouteGetOptions{SrcAddr: source}) // with no route, nothing is sent
 		if len(routes) > 0 && routes[0].LinkIndex != link.Attrs().Index {

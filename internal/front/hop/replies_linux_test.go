@@ -40,4 +40,18 @@ func TestEachDialChecksTheRoutes(t *testing.T) {
 	}
 	testkit.Check(t, netlink.RouteDel(later))
 	testkit.Check(t, dial())
+
+	address := testkit.Must(netlink.ParseAddr("2001:db8:1::2/64"))
+	if err := netlink.AddrAdd(testkit.Must(netlink.LinkByName("dish")), address); err != nil {
+		t.Skipf("needs IPv6: %v", err)
+	}
+	testkit.Check(t, netlink.RouteAdd(&netlink.Route{LinkIndex: later.LinkIndex, Dst: testkit.Must(netlink.ParseIPNet("::/0"))}))
+	if err := dial(); err != nil {
+		t.Errorf("with only IPv6 routed by the other line, a dial over IPv4 gave: %v", err)
+	}
+	for _, to := range []string{"[2001:db8:2::1]:443", "[::]:0", ":0"} { // the last two may serve both families
+		if err := dialer.Control("udp6", to, nil); !errors.Is(err, errRepliesStray) {
+			t.Errorf("a socket for %s gave: %v", to, err)
+		}
+	}
 }

@@ -2,6 +2,9 @@
 
 package hop
 
-import "errors"
+import (
+	"errors"
+	"net/netip"
+)
 
-func checkReplies(string) error { return errors.ErrUnsupported }
+func checkReplies(string, netip.Addr) error { return errors.ErrUnsupported }
