@@ -9,4 +9,4 @@ A stream that began at 19.5 s, with 13 KB to send, got its first byte at 24.6 s.
 
 **Not tried.** We did not find where in the client those bytes waited, and made no attempt. The test does not excuse the stall, so it can fail now and then.
 
-The later program also took 78 to 91 s to end that test in 10 of 19 runs, where release 0.5's took over 77 s in 1 of 11. The first client's history is the same in slow and quick runs, so we guess at the hop's users' dials. That was not traced.
+The later program also took 78 to 91 s to end that test in 11 of 19 runs, where release 0.5's took over 77 s in 1 of 11. The first client's history is the same in slow and quick runs, so we guess at the hop's users' dials. That was not traced.
