@@ -8,7 +8,7 @@
 
 **Cost.** A client that restarts within a minute of unanswered packets waits out that minute a little more often. The rule had mended 3 of 21 such seeds.
 
-**Test.** `TestARestartWaitsForAFlowThatMayHaveMovedTwice`. It replaces two tests that wanted the promised dial in that place.
+**Test.** `TestARestartWaitsForAFlowThatMayHaveMovedTwice`. Two tests in `restart_doubts_test.go` want the promised dial in that place. They are now expected to fail, with a fetch after 40 to 51 s, and may wait no longer than the first dial's minute.
 
 ## The ways that are left
 
