@@ -34,7 +34,10 @@ const (
 	// A run replaces a key that has under half of this left.
 	keyLife = 2 * 365 * 24 * time.Hour
 
-	firstAPIPort = 8000
+	// readFlags prints that file with each variable on one line.
+	readFlags = `sed -e :more -e '/^[^#].*\\$/{N;s/\\\n//;b more' -e '}' ` + accountsFlags
+
+	firstAPIPort = 8000 // the service's own default
 )
 
 // HasAccounts reports whether the server has the accounts service of some network.
@@ -58,7 +61,7 @@ func (s *Server) APIAddr() string {
 		return s.facts.at("accounts-api", 0)
 	}
 	port := firstAPIPort
-	for s.facts.has("port", strconv.Itoa(port)) || s.facts.has("own-port", strconv.Itoa(port)) {
+	for !s.HasAccounts() && (s.facts.has("port", strconv.Itoa(port)) || s.facts.has("own-port", strconv.Itoa(port))) {
 		port++
 	}
 	return fmt.Sprint("127.0.0.1:", port)
@@ -118,7 +121,7 @@ for file in accounts.db-* accounts.db; do [ ! -e $file ] || mv $file $aside; don
 
 // startAccounts notes a change on the disk before it makes it, so that the next run restarts the service if this one does not get to.
 const startAccounts = `cd /etc/larchway
-[ ! -e accounts.pages$staged ] || { grep -v '^PAGES_FLAGS=' accounts.env; cat accounts.pages$staged; } >accounts.env$staged
+[ ! -e accounts.pages$staged ] || { ` + readFlags + ` | grep -v '^PAGES_FLAGS='; cat accounts.pages$staged; } >accounts.env$staged
 ! $restart || touch accounts.changed
 for file in accounts.env accounts.key; do
 	if [ -e $file$staged ]; then part=$file$staged; else part=$file.new; fi
@@ -142,7 +145,7 @@ func (s *Server) StartAccounts(network fleet.PublicKey, key []byte, restart bool
 		if err == nil {
 			err = s.put(accountsFlags+staged, "600", fmt.Appendf(nil, flagsText, network[:6], s.APIAddr(), s.pagesFlags(p)))
 		}
-	} else if err == nil && (s.mustBind(p) || p.ACME != s.pagesFlag("--pages-acme")) {
+	} else if err == nil && !s.keepsPagesFlags(s.record.Service) && (s.mustBind(p) || p.ACME != s.pagesFlag("--pages-acme")) {
 		err = s.put("/etc/larchway/accounts.pages"+staged, "600", fmt.Appendf(nil, "PAGES_FLAGS=\"%s\"\n", s.pagesFlags(p)))
 	}
 	if err == nil {

@@ -63,8 +63,7 @@ func (s *Server) observeService(a *authority.Authority) error {
 		v.Replaces = nil
 	}
 	keys, err := r.keys(a)
-	isNamed := r.Service != nil && host.URL != "" && r.Service.Host == host
-	if !s.HasAccounts() && !isNamed && !slices.ContainsFunc(keys, isLive) {
+	if !s.HasAccounts() && !r.serves(host) && !slices.ContainsFunc(keys, isLive) {
 		r.Service = nil
 		return err
 	}
@@ -189,7 +188,7 @@ func (s *Server) PlanService(a *authority.Authority, w ServiceWishes, dir string
 	if takesOver {
 		v.Replaces = &named
 	}
-	if s.mustBind(v.Port) && s.isTaken(a, v.Port) {
+	if !s.keepsPagesFlags(&v) && s.mustBind(v.Port) && s.isTaken(a, v.Port) {
 		return nil, fmt.Errorf("port %d of the server is taken, so give --pages-url another, such as :%d, or use a second server with --accounts-only", v.At.Port(), secondHTTPSPort)
 	}
 	s.record.Service = &v
@@ -201,7 +200,7 @@ func (s *Server) inheritsPages(a *authority.Authority, w ServiceWishes, dir stri
 	named, isNew := a.Pages().Host, s.record.Service == nil
 	hasExits := slices.ContainsFunc(s.record.nodes(a), func(n *authority.Node) bool { return n.Role == fleet.RoleExit && isInService(n) })
 	switch {
-	case isNew && w.Alone, !isNew && named.URL == "":
+	case w.Alone && (isNew || s.othersPagesHaveNoKey(a, dir)), !isNew && named.URL == "":
 		return true
 	case isNew && s.record.NoService:
 		return false
@@ -216,6 +215,17 @@ func (s *Server) inheritsPages(a *authority.Authority, w ServiceWishes, dir stri
 		return false
 	}
 	return len(theirs.Nodes) > 0 && !slices.ContainsFunc(theirs.nodes(a), isInService)
+}
+
+// othersPagesHaveNoKey reports whether links name another server, all of whose keys are revoked, as after its seizure.
+func (s *Server) othersPagesHaveNoKey(a *authority.Authority, dir string) bool {
+	b, _ := openBook(a, dir) // as in Recognise
+	theirs := b.find(func(r *Record) bool { return !s.record.isCalled(r.ID) && r.serves(a.Pages().Host) })
+	if theirs == nil {
+		return false
+	}
+	keys, err := theirs.keys(a)
+	return err == nil && !slices.ContainsFunc(keys, isLive)
 }
 
 // DeclineService says whether later runs are to leave the service out too.
@@ -273,6 +283,12 @@ func (s *Server) freePort(a *authority.Authority, alone bool) netip.AddrPort {
 			return at
 		}
 	}
+}
+
+// keepsPagesFlags reports whether the operator has turned the pages off, or put them at a name such as localhost, and no move overrules that.
+func (s *Server) keepsPagesFlags(v *Service) bool {
+	_, known := s.boundPages()
+	return s.HasAccounts() && !known && v.Replaces == nil
 }
 
 // mustBind reports whether the server's flags have the pages elsewhere.

@@ -89,9 +89,25 @@ func (r *Record) seizedNodes(a *authority.Authority) []*authority.Node {
 	return slices.DeleteFunc(r.nodes(a), func(n *authority.Node) bool { return !n.Seized || slices.Contains(r.Cleared, n.ID) })
 }
 
+// inferCleared takes a server to have been set up afresh if all of its nodes in service were added after a seized one was retired.
+func (r *Record) inferCleared(a *authority.Authority) {
+	present := slices.DeleteFunc(r.nodes(a), func(n *authority.Node) bool { return !isInService(n) })
+	for _, seized := range r.seizedNodes(a) {
+		wasThere := func(n *authority.Node) bool { return n.Born <= seized.Record.Revision }
+		if len(present) > 0 && !slices.ContainsFunc(present, wasThere) {
+			r.Cleared = append(r.Cleared, seized.ID)
+		}
+	}
+}
+
 // hasHad reports whether an IP address is or was the server's.
 func (r *Record) hasHad(a *authority.Authority, ip netip.Addr) bool {
 	return ip.IsValid() && ip == r.Addr || slices.ContainsFunc(r.nodes(a), func(n *authority.Node) bool { return slices.Contains(n.MachineAddrs(), ip) })
+}
+
+// serves reports whether a host of the short addresses is known to lead to the server.
+func (r *Record) serves(host fleet.Mirror) bool {
+	return r.Service != nil && host.URL != "" && r.Service.Host == host
 }
 
 // keys returns every delegated key that the server was given.
@@ -120,6 +136,11 @@ func openBook(a *authority.Authority, dir string) (b book, _ error) {
 		b = nil
 	}
 	byAddr := b.inferFrom(a.Nodes())
+	for _, r := range b {
+		if r.inferred {
+			r.inferCleared(a)
+		}
+	}
 	for ip, login := range logins {
 		if r := byAddr[ip]; r != nil {
 			r.Login = cmp.Or(r.Login, login)
@@ -195,6 +216,9 @@ func (b book) saveWith(r *Record, a *authority.Authority, dir string) error {
 		other.Nodes = slices.DeleteFunc(other.Nodes, func(id fleet.NodeID) bool { return slices.Contains(r.Nodes, id) })
 		if other.Addr == r.Addr {
 			other.Addr = netip.Addr{}
+		}
+		if v := r.Service; v != nil && v.Replaces == nil && other.serves(v.Host) { // a CDN has been pointed here
+			other.Service.Host = fleet.Mirror{}
 		}
 		saved = append(saved, other)
 	}

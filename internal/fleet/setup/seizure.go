@@ -43,7 +43,7 @@ func HoldingsBeside(a *authority.Authority, dir string, match func(*authority.No
 		h.Keys = append(h.Keys, keys...)
 		if r.hasHad(a, host.Addr.Addr()) {
 			h.NamedByLinks = true
-		} else if r.Service != nil && host.URL != "" && r.Service.Host == host {
+		} else if r.serves(host) {
 			h.BehindCDN = true
 		}
 	}

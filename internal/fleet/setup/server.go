@@ -36,8 +36,8 @@ sed -n 's/^ExecStart=ip address replace \([^ ]*\).*/kept-address \1/p' /etc/syst
 [ ! -e /etc/larchway/hop.invite ] || echo hop yes
 [ ! -e /etc/larchway/hop.env ] || sed -n '/^PORTS=/{s/[=,"]/ /g;s/^PORTS/hop-port/p}' /etc/larchway/hop.env
 [ ! -e /etc/larchway/accounts.key ] || echo accounts-key $(sha256sum </etc/larchway/accounts.key)
-[ ! -e /etc/larchway/accounts.env ] || sed -n -e 's/^#.* for network /accounts /p' -e 's/^API_FLAGS=.*--listen[ =]\([^ "]*\).*/accounts-api \1/p' \
-	-e '/^PAGES_FLAGS=/{s/"//g;s/^PAGES_FLAGS=/pages-flags /p}' /etc/larchway/accounts.env
+[ ! -e /etc/larchway/accounts.env ] || ` + readFlags + ` | tr -d "\"'" |
+	sed -n -e 's/^#.* for network /accounts /p' -e 's/^API_FLAGS=.*--listen[ =]\([^ ]*\).*/accounts-api \1/p' -e 's/^PAGES_FLAGS=/pages-flags /p'
 `
 
 // facts holds the values that followed each first word in a text.
