@@ -423,6 +423,8 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [Unread downloads under `--tun` took five times `--buffer`](bugs/unread-downloads-passed-the-buffer.md)
 - [Carriers stayed outside a VPN after undocking, and the status blamed a route that worked](bugs/uplinks-under-a-vpn.md)
 - [The domestic list sent too much direct, and refused guests a site](bugs/what-the-domestic-list-sent-direct.md)
+- [A device that only receives datagrams was starved](bugs/a-device-that-only-receives-was-starved.md)
+- [Two things that the gateway's fence and socket made worse](bugs/what-the-gateways-fixes-made-worse.md)
 
 ### Sessions and dials
 
@@ -550,6 +552,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [A short address was given up, or misread](bugs/short-addresses-that-were-given-up.md)
 - [A short address's fetch had too few ways, and one too many flows](bugs/the-ways-of-a-fetch.md)
 - [A stream stands for just over 5 s on a lone carrier whose way up is throttled](bugs/a-stall-on-a-lone-throttled-uplink.md)
+- [An IPv6 route stopped a hop's dials over IPv4](bugs/an-ipv6-route-stopped-a-hops-ipv4-dials.md)
 
 ### Exits
 

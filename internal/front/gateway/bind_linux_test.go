@@ -144,3 +144,21 @@ func TestADeviceThatOnlyReceivesIsServedBesideHeavierOnesWhosePacketsWait(t *tes
 	}
 	p.expectBurst(device, from)
 }
+
+func TestAJumboPacketOfADeviceArrivesWhole(t *testing.T) {
+	if ranIsolated(t) {
+		return
+	}
+	p := openPort(t, "0.0.0.0")
+	device, _ := p.greet(above(t, machine, "192.168.1", 1), "192.168.1.2")
+	const jumbo, last = 4000, 1900
+	testkit.Must(device.Write(make([]byte, jumbo)))
+	testkit.Must(device.Write(make([]byte, last)))
+	whole := false
+	for sizes := []int{0}; sizes[0] != last; whole = whole || sizes[0] == jumbo {
+		testkit.Must(p.receive([][]byte{make([]byte, 2*jumbo)}, sizes, make([]conn.Endpoint, 1)))
+	}
+	if !whole {
+		testkit.KnownFailure(t, "a gateway drops the large packets of a device whose MTU has been raised", "it was lost")
+	}
+}

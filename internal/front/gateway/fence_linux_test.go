@@ -6,6 +6,8 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -110,4 +112,32 @@ func TestWhatHasARouteOfItsOwnOrSharesTheSiteIsNotOutside(t *testing.T) {
 		}
 	}
 	expectOutside(t, f, false, "198.51.100.1:80")
+}
+
+func TestManyPeersThatIgnoreTCPAreAllOutside(t *testing.T) {
+	testkit.Slow(t)
+	if ranIsolated(t) {
+		return
+	}
+	site := above(t, above(t, machine, "192.168.1", 1), "203.0.113", 2)
+	if err := site.NFT("table inet quiet { chain in { type filter hook input priority 0; meta l4proto tcp drop; }; }"); err != nil {
+		t.Skip(err)
+	}
+	const peers = 12
+	f := &fence{home: newHome()}
+	var outside atomic.Int64
+	var probes sync.WaitGroup
+	for i := range uint16(peers) {
+		probes.Go(func() {
+			if f.IsOutside(t.Context(), netip.AddrPortFrom(netip.MustParseAddr("203.0.113.1"), 9000+i)) {
+				outside.Add(1)
+			}
+		})
+	}
+	probes.Wait()
+	if n := outside.Load(); n == 0 {
+		t.Error("no peer was taken to be outside")
+	} else if n < peers {
+		testkit.KnownFailure(t, "a gateway's probes use up its router's ICMP, so direct peers that ignore TCP take the tunnel", fmt.Sprint(n, " were outside"))
+	}
 }
