@@ -553,6 +553,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [A short address's fetch had too few ways, and one too many flows](bugs/the-ways-of-a-fetch.md)
 - [A stream stands for just over 5 s on a lone carrier whose way up is throttled](bugs/a-stall-on-a-lone-throttled-uplink.md)
 - [An IPv6 route stopped a hop's dials over IPv4](bugs/an-ipv6-route-stopped-a-hops-ipv4-dials.md)
+- [Servers with a past](bugs/servers-with-a-past.md)
 
 ### Exits
 
