@@ -17,3 +17,9 @@ Control message 15 is new. A relay of 0.5 ignores it, and goes on skipping on th
 **Tests.** In internal/pilot, `TestCarriersThatKeepFailingSoonAfterTheirFirstHolesEndTheAsking`. In internal/carrier/tls, `TestAClientThatIsBarredTakesItsRequestBackOnce`.
 In internal/sys/usertcp, `TestACheckThatPassesOnlyTheTestRefusesThePath`, `TestACheckThatComesAndGoesRefusesThePath`, `TestSkippingStopsWithoutStrandingThePeer` and `TestAPeerThatRunsThisTCPFillsATestedHole`.
 The outage in `TestSkippingOutlivesAnOutageOfTheWayBackAndEndsWithTheLoss` had let tests through and dropped all else, which is the second box. It now drops everything.
+
+## Still open
+
+A second independent tester, a model, ran `check-that-passes-the-test` eight times, and it failed four on its count of dropped segments. In four runs on cores with room, a stream stood for 54, 46, 39 and 2.8 s in the first minute. The control stood for 0.1 s.
+Some stuck carriers never revive, so the relay's going back does not free them, and the minute's dials are soon spent. The cause was not traced.
+The earlier start of skipping at heavy loss (317000be and b04ad1bb) may expose it: with `losses.go` and `skip_client.go` as at 8c5de39f, three runs stood for 3.6 to 4.8 s. It has no test yet.
