@@ -70,11 +70,26 @@ func Open(ctx context.Context, config Config, session *client.Config) (*Hop, err
 		}
 	}
 	h := &Hop{config: config}
-	if err := h.openPorts(ctx); err != nil {
+	if err := h.openFirstPorts(ctx); err != nil {
 		return nil, fmt.Errorf("--port: %w", err)
 	}
 	return h, nil
 }
+
+// openFirstPorts leaves the ports to Serve if the users' line goes away while they are being opened.
+func (h *Hop) openFirstPorts(ctx context.Context) error {
+	err := h.openPorts(ctx)
+	if err == nil || h.config.UsersOn == "" {
+		return err
+	}
+	if sameLine := h.line != 0 && indexOf(h.config.UsersOn) == h.line; sameLine {
+		return err
+	}
+	h.noteDeaf(err)
+	return nil
+}
+
+func (h *Hop) noteDeaf(err error) { h.deaf.Store(new("users cannot reach the hop: " + err.Error())) }
 
 // openPorts opens all or none.
 func (h *Hop) openPorts(ctx context.Context) error {
@@ -87,6 +102,7 @@ func (h *Hop) openPorts(ctx context.Context) error {
 	for _, addr := range h.config.Ports {
 		if err := h.openPort(ctx, listener, addr, h.config.UDP); err != nil {
 			h.Close()
+			h.ports = nil
 			return err
 		}
 	}
@@ -196,7 +212,7 @@ func (h *Hop) reopen(ctx context.Context) {
 			h.deaf.Store(nil)
 			return
 		}
-		h.deaf.Store(new("users cannot reach the hop: " + err.Error()))
+		h.noteDeaf(err)
 	}
 }
 
