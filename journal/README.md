@@ -425,6 +425,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [The domestic list sent too much direct, and refused guests a site](bugs/what-the-domestic-list-sent-direct.md)
 - [A device that only receives datagrams was starved](bugs/a-device-that-only-receives-was-starved.md)
 - [Two things that the gateway's fence and socket made worse](bugs/what-the-gateways-fixes-made-worse.md)
+- [Uplinks that are policed, or lack UDP](bugs/uplinks-that-are-policed-or-lack-udp.md)
 
 ### Sessions and dials
 
