@@ -187,3 +187,15 @@ So a helper costs more than its relay. With timers 1 ms late, no fetch waited fo
 | Links that fade or are shared, with no UDP | 2.4% of fetches | The session's rate and its queue in TCP |
 | A session that loses every carrier | 20 s at p90, against 0.85 s | The dialer's pause after a failed dial |
 | A relay that is short of CPU | Nearly every stall on a calm machine | Advice, which knows nothing of a relay's load |
+
+## What the first fixes cost on `people`
+
+Release 0.5 and 8ba83680 ran alternately, with `--users 50 --parallel 5 --for 75s`. All six runs were valid. Each cell has 0.5 first.
+
+| Seed | Fetch p99, s | Failed fetches | Breaches of `P4.progress` | No UDP and no proxy: p99, s | Their page p95, s | Their median download, Mbit/s |
+|---|---|---|---|---|---|---|
+| 7201 | 4.9; 3.8 | 0; 0 | 0; 0 | 4.7; 4.6 | 15.4; 23.4 | 5.2; 3.9 |
+| 7202 | 12.7; 5.5 | 53; 34 | 0; 0 | 5.1; 5.6 | 14.1; 17.7 | 2.6; 2.0 |
+| 7203 | Failed; 20.0 | 322; 113 | 4; 137 | 4.9; 8.9 | 9.0; 9.4 | 3.9; 4.2 |
+
+The p99 is better in each pair, but users without UDP are worse off in the last columns. That was not traced, and we suspect [the changes to skipping](when-to-skip-holes.md).

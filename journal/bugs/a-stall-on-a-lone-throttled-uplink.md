@@ -10,3 +10,8 @@ A stream that began at 19.5 s, with 13 KB to send, got its first byte at 24.6 s.
 **Not tried.** We did not find where in the client those bytes waited, and made no attempt. The test does not excuse the stall, so it can fail now and then.
 
 The later program also took 78 to 91 s to end that test in 11 of 19 runs, where release 0.5's took over 77 s in 1 of 11. The first client's history is the same in slow and quick runs, so we guess at the hop's users' dials. That was not traced.
+
+## In CI
+
+The test then failed in CI on 8ba83680, on a machine that did nothing else. P4 broke four times, for up to 8.7 s. The shortest stall began about 2 s after the second throttle, which slows both directions, and was of a download of 46 bytes. That run's history was not kept.
+Beside other tests it has failed in 3 of 4 runs, once by `P4.abandon` on an overloaded machine. By itself it passed 19 of 19. We do not know whether the fixes since release 0.5 have made it likelier.
